@@ -159,7 +159,7 @@ lint:
 	pycodestyle --max-line-length=160 check/features
 	cd check && mypy --cache-dir=/dev/null features
 
-# Writes the README's known issues, journal/bugs/open.md and that folder's index from the entries there.
+# Writes the README's known issues and the index of journal/bugs from the entries there.
 bug-lists:
 	go test ./internal/drill/knownbug -run TestTheListsOfBugsAreUpToDate -update
 

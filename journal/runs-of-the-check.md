@@ -424,7 +424,7 @@ slowest repair at 12.7 s. So did 63002 and 63003 with 32 hosts and 4 of 12. That
 
 ### Each promise, in the last series
 Numbers are the cases that the black-box check judged, without the sabotaged run. *Held* means only that it found nothing. *Nothing* means that no run of this series checked the promise:
-[the list](../check/CHECKED-BY.md) names the tests that bear on it. The [known issues](bugs/open.md) break some promises in ways that these scenarios cannot bring about.
+[the list](../check/CHECKED-BY.md) names the tests that bear on it. The [known issues](../README.md#known-issues) break some promises in ways that these scenarios cannot bring about.
 
 | | checked by | found |
 |---|---|---|

@@ -2,7 +2,7 @@
 <!-- Written by "make bug-lists" from the entries in this folder. -->
 
 One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. Some numbers were never used.
-A *limit* lies outside the promises, or has an argument that no fix is possible. *No bug* means that every promise was kept. The [known issues](open.md) list the open bugs by their effect.
+A *limit* lies outside the promises, or has an argument that no fix is possible. *No bug* means that every promise was kept. The [known issues](../../README.md#known-issues) list the open bugs by their effect.
 
 | | what happened | status |
 |---|---|---|
@@ -31,7 +31,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
-| [B25](b25-read-failed-with-k-good-hosts.md) | a read failed with k good hosts running | **partly fixed** |
+| [B25](b25-read-failed-with-k-good-hosts.md) | many false records under a file's content ID can delay its readers | **partly fixed** |
 | [B26](b26-keeper-disk-full.md) | with a full disk a lone keeper acknowledged files that it then could not find | fixed |
 | [B27](b27-forgotten-age-of-a-loss.md) | a lost catalog forgot how old a loss was, so `status` did not warn | fixed |
 | [B28](b28-refusals-stopped-other-files.md) | eight refused files stopped all the rest, and `put --rate` failed on a healthy swarm | fixed |
@@ -45,7 +45,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B36](b36-stallers.md) | a host that stalled, or starved its readers, could keep its seats past the deadline | fixed |
 | [B37](b37-restarting-keepers.md) | while keepers kept restarting, no dead host was declared gone | fixed |
 | [B38](b38-first-keepers-replaced.md) | once the first keepers were replaced, old hosts could not join again, and `stat`, `status` and `/readyz` failed | fixed |
-| [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | **partly fixed** |
+| [B39](b39-many-shelves-and-host-numbers.md) | an old network keeps gaining shelves to prove, even from few bytes | **partly fixed** |
 | [B40](b40-endless-wait.md) | the wait for hosts never ended | fixed |
 | [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
 | [B42](b42-spoiled-stores.md) | a store that hosts spoil leaves spare copies | **partly fixed** |
@@ -58,7 +58,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B49](b49-old-labels-in-a-recovery.md) | in a recovery, old labels let hosts list junk, or take a seat unproved | fixed |
 | [B50](b50-cross-site-stores-and-an-advisory.md) | any web page could store through an open gateway, and a library had an advisory | fixed |
 | [B50](b50-space-overrun-without-holes.md) | a host overran `--space` on a file system without holes | fixed |
-| [B51](b51-nothing-without-keepers.md) | with no keeper nothing is repaired | **partly fixed** |
+| [B51](b51-nothing-without-keepers.md) | with no keeper nothing is repaired, so a large network starts to lose files after two or three days | **partly fixed** |
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
@@ -66,7 +66,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
-| [B89](b89-false-records-outlast-a-key.md) | after a lost catalog, a stolen keeper's junk in a lost slot's place on every free host holds up that repair until a host joins | **partly fixed** |
+| [B89](b89-false-records-outlast-a-key.md) | after a lost catalog, junk that was stored with a stolen keeper's key can hold up a repair until a host joins | **partly fixed** |
 | [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgot the losses that a full catalog had refused | fixed |
 | [B92](b92-lost-catalog-reseats-a-liar.md) | a lost catalog gives a seat back to a host that had lost it | fixed |
 | [B93](b93-judge-excuses-a-lost-revocation.md) | the drill's judge excused a revoked key too widely | fixed |
@@ -79,8 +79,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stayed empty while the only free hosts had strays for a slow holder | fixed |
 | [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
-| [B171](b171-late-answers-put-off-challenges.md) | a host that cannot keep up with its challenges, or feigns that, puts them off | **partly fixed** |
-| [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it, and `stat` counts its slots as held | **partly fixed** |
+| [B171](b171-late-answers-put-off-challenges.md) | a host that is slow to answer, or feigns it, is checked late, so its losses are found late | **partly fixed** |
+| [B172](b172-a-host-serves-only-keepers.md) | `stat` counts the slots of a host that serves the keepers and no readers, if other hosts vouch for it | **partly fixed** |
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hid the age of a loss, so `status` did not warn | fixed |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
@@ -172,7 +172,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B373](b373-a-large-store-hung-with-few-descriptors.md) | a large store hung if the client had fewer connections than the file has hosts | fixed |
 | [B374](b374-remove-took-the-files-beside-a-linked-config.md) | `put --remove` took the files beside a config that was named through a link | fixed |
 | [B380](b380-trash-of-a-group-that-a-backup-lists.md) | a backup that listed some of a group's files hid the rest in the trash | fixed |
-| [B381](b381-a-revoked-label-keeps-a-host-from-leaving.md) | a shelf of a lost group under a revoked label keeps its host from leaving | **partly fixed** |
+| [B381](b381-a-revoked-label-keeps-a-host-from-leaving.md) | after a lost catalog, `host leave` can wait for good on a shelf that the keepers no longer know | **partly fixed** |
 | [B382](b382-unsealed-trash-on-an-earlier-version.md) | a leaving host of the earlier version keeps the files of its unsealed trash out of reach | fixed |
 | [B383](b383-untrash-after-a-wrong-clock.md) | after one `untrash` from a clock that was ahead, and a lost catalog, hosts ignored the next | fixed |
 | [B384](b384-overrule-unconfirmed-prints-no-steps.md) | `keeper announce --overrule` did not print the four steps if it timed out | fixed |
@@ -206,7 +206,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B471](b471-unsealed-trash-under-a-revoked-label.md) | files in unsealed trash under a revoked label were denied after a restore | fixed |
 | [B472](b472-seat-moved-before-the-first-inventory.md) | unsealed trash was not brought back if repair moved its seat first | fixed |
 | [B480](b480-a-few-hosts-kept-fit-keepers-resting.md) | a few hosts kept fit keepers resting, so one with a full disk kept its work | fixed |
-| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **open** |
+| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | many outages of over five minutes fill the hosts' trash, and leave no room for repairs for a day | **open** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
 | [B510](b510-a-lone-member-deleted-what-it-could-not-read.md) | a lone member deleted a catalog that it could not read for a minute | fixed |
 | [B511](b511-the-runbook-waited-for-ever.md) | the runbook's wait after a lost catalog never ended while a tenth of the seats were away | fixed |
@@ -254,7 +254,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B691](b691-split-keepers-all-kept-their-work.md) | keepers that were split into parts all kept their work, and repair stopped | fixed |
 | [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md) | a host that had once failed readers got no seat from a keeper that could not reach it | fixed |
 | [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
-| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | files on very slow hosts can hold up the rest of a list, if they are large or no keeper is within 250 ms | **partly fixed** |
+| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | files on very slow hosts can hold up the rest of a `get --list` | **partly fixed** |
 | [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
 | [B700](b700-two-keepers-that-could-call-no-other-both-worked.md) | two keepers that could call no other both kept their work, and repair stopped | fixed |
 | [B701](b701-an-unfinished-repair-had-true-files-struck-out.md) | `purge --absent` struck out true files that a repair had yet to copy | fixed |
@@ -266,7 +266,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
 | [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
-| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
+| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hostile hosts can have honest hosts replaced | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | fixed |
@@ -287,7 +287,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B763](b763-a-name-can-lead-a-keeper-to-a-private-address.md) | a host's name can lead a keeper to a private address | fixed |
 | [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md) | a restore crowded a slow link whose router has a short queue | fixed |
 | [B766](b766-slower-keepers-keep-stuck-files-from-giving-way.md) | once the keepers answer 50 ms slower, files on silent hosts stop a restore again | fixed |
-| [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md) | a restore that starts on a slow link while that is busy crowds it to its end | **partly fixed** |
+| [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md) | a restore that starts on a slow, busy link runs at half speed to its end | **partly fixed** |
 | [B768](b768-a-restore-that-times-out-prints-every-file-left.md) | a restore that runs out of time prints a line for every file that is left | fixed |
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
@@ -327,10 +327,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B816](b816-slow-hosts-lost-shelves-in-a-storm.md) | in a storm, honest hosts on slow links fell behind on their proofs and lost shelves | fixed |
 | [B817](b817-the-quota-alarm-lasted-until-a-restart.md) | etcd's quota alarm stopped repair until all members were restarted | fixed |
 | [B818](b818-folders-were-not-synced-on-windows.md) | syncing a folder did nothing on Windows | fixed |
-| [B825](b825-an-invited-host-in-a-guests-seat.md) | a guest stays in an invited seat while an invited host has a guest's seat of the same group | **open** |
+| [B825](b825-an-invited-host-in-a-guests-seat.md) | with few invited hosts, an uninvited one can stay where an invited one should be, and `status` keeps warning | **open** |
 | [B840](b840-unchecked-encodings.md) | an altered client can have bytes committed that are not its file, or wrong slots on hosts that lie for it | **limit** |
 | [B845](b845-a-store-missed-its-own-key.md) | a store could include the operator's key if its path was given in another case | fixed |
-| [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying rebuilder can make a shelf late that is too large to be rebuilt twice | **open** |
+| [B860](b860-a-shelf-too-large-to-rebuild-twice.md) | a lying host can delay the repair of a very large file from the first release | **open** |
 | [B865](b865-old-guests-with-a-new-leak.md) | guests that were a day old took files as soon as an invitation leaked | fixed |
 | [B866](b866-a-leak-and-its-guests-keep-a-file.md) | a leaked invitation and its guests kept over n−k seats after a short outage | fixed |
 | [B867](b867-the-release-erases-a-loss.md) | one start of release 0f04413 gave a lost catalog `not_found` back | fixed |
@@ -344,14 +344,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B888](b888-status-reads-every-seat.md) | each status read every seat | fixed |
 | [B889](b889-joins-feed-themselves.md) | a rush of joins fed itself | fixed |
 | [B890](b890-a-lost-catalog-outlasts-the-wait.md) | a large catalog took longer to rebuild than repairs waited | fixed |
-| [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout` | **open** |
+| [B895](b895-limits-of-reads-without-keepers.md) | with no keeper, a reader misses hosts that have moved or only just joined | **open** |
 | [B900](b900-a-moments-rollback-hides-one-version.md) | if every keeper's disk goes back by less than a minute, a name can lose its one latest version with no warning, if that version's hosts are away | fixed |
 | [B901](b901-two-versions-with-the-highest-number.md) | without the catalog, a name's highest version cannot be told from one that was never committed | fixed |
 | [B902](b902-a-revoked-key-and-hostile-hosts.md) | hostile hosts can show versions that a revoked operator's key has signed, if its name was lost or resumed | fixed |
 | [B905](b905-late-shares-in-a-storm.md) | a host could lose a shelf because a storm's rebuilders filled its queue | fixed |
 | [B915](b915-a-store-blamed-replacement-hosts.md) | a store blamed the hosts that had replaced those which failed it | fixed |
 | [B925](b925-an-overtaken-order-backs-off-its-host.md) | a host that refused an out-of-date rebuild order was backed off as if it had failed | fixed |
-| [B935](b935-a-front-forgets-unfinished-uploads.md) | a front that restarts forgets its unfinished multipart uploads | **open** |
+| [B935](b935-a-front-forgets-unfinished-uploads.md) | the S3 server forgets its unfinished multipart uploads when it restarts | **open** |
 | [B940](b940-guests-on-both-sides-of-a-partition.md) | guests that answered both sides of a partition had an acknowledged file denied | fixed |
 | [B945](b945-a-number-above-the-head-was-read.md) | `NAME@N` gave a version that was never committed, although the keepers had a quorum | fixed |
 | [B946](b946-a-version-read-with-no-keeper-can-change.md) | a name's highest version, read while the keepers have no quorum, can be replaced once they are back | fixed |
@@ -427,7 +427,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1422](b1422-a-trickling-host-was-caught-late-in-a-storm.md) | in a storm, a host that trickled to its readers was caught too late, with no warning | fixed |
 | [B1423](b1423-a-restart-robbed-a-slow-host.md) | a slow, honest host lost its shelves by restarting | fixed |
 | [B1424](b1424-a-slow-successor-stopped-a-handover.md) | `host leave` did not end if the successor uploaded slowly | fixed |
-| [B1425](b1425-a-stolen-key-moves-a-seat.md) | a stolen keeper's key can take an honest host's seat | **open** |
+| [B1425](b1425-a-stolen-key-moves-a-seat.md) | a stolen keeper's key can have an honest host replaced | **open** |
 | [B1426](b1426-reads-hang-among-slow-and-lossy-hosts.md) | with many hosts damaged or slow at once, a read can hang and a slow host can lose a shelf | **partly fixed** |
 | [B1430](b1430-a-second-resume-reuses-numbers.md) | a second resume took the numbers of a forgotten one | fixed |
 | [B1431](b1431-ls-omits-names.md) | `ls` left names out after a brief rollback | fixed |
@@ -493,7 +493,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1601](b1601-a-lost-catalog-forgets-quotas.md) | with over about 10,000 operators, a lost catalog forgets the quotas of those that have stored least | **partly fixed** |
 | [B1602](b1602-old-keepers-read-no-age-as-just-now.md) | in a rolling upgrade, old keepers could say a false `not_found` | fixed |
 | [B1620](b1620-a-busy-processor-hid-a-slow-disk.md) | a keeper with no session named a busy processor, and not its slow disk | fixed |
-| [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host loses its seats if no keeper can reach it for long | **open** |
+| [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md) | a sound host is replaced if no keeper can reach it for long | **open** |
 | [B1622](b1622-holders-that-only-keepers-miss.md) | `stat` called a readable file `lost` while keepers were cut off from most of its hosts | fixed |
 | [B1623](b1623-a-stall-at-the-end-of-a-long-cut.md) | a sound host was said to stall just as a long cut of the keepers ended | fixed |
 | [B1624](b1624-doubt-passed-over-slow-hosts.md) | a slow host lost its seats when the keepers were cut off from many hosts | fixed |
@@ -506,24 +506,24 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1666](b1666-a-large-lost-catalog-comes-back-slowly.md) | a lost catalog of 24 million seats took 13 minutes to come back, with some needless rebuilds | no bug |
 | [B1667](b1667-a-corrupt-file-system-hid-a-lost-slot.md) | a slot that a corrupt file system could not read stayed `held` | fixed |
 | [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members leaves the keepers with no quorum for a few seconds | **partly fixed** |
-| [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up loses its seats, though each outage is under five minutes | **open** |
+| [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up is replaced, though each outage is under five minutes | **open** |
 | [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that is killed keeps the slot of a store whose client vanished, until a purge | **limit** |
-| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor | **partly fixed** |
+| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that is damaged in three places can go to the trash with no check that another host has it | **partly fixed** |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` did not warn of a region over its share until that region could take a file | fixed |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
 | [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |
-| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain | **open** |
+| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many others remain | **open** |
 | [B1693](b1693-emptied-witnesses-vouch-for-an-old-catalog.md) | if the keepers are restored without `--restored` and most hosts lose their disks, a name has an old version and newer files are `not_found` | fixed |
 | [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) | a keeper that was cut off and replaced gave an old version as the latest, and took writes | fixed |
-| [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | in a storm among tens of thousands of hosts, stores can wait for minutes | **partly fixed** |
+| [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | while a large loss among tens of thousands of hosts is repaired, stores can wait for minutes | **partly fixed** |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
-| [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory | **partly fixed** |
+| [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host that is flooded in every way at once, or a keeper with 60 million files, can use more memory than promised | **partly fixed** |
 | [B1705](b1705-admission-ignores-processors.md) | on machines that were short of processor, a flood of stores was queued, and starved fetches and repair | **partly fixed** |
 | [B1706](b1706-a-destroyed-file-slowed-its-groups-repair.md) | one destroyed file slowed the repair of its whole group | fixed |
 | [B1707](b1707-a-lost-catalog-forgets-who-chose-hosts.md) | a lost catalog forgot whose hosts an operator had chosen, and when a guest was invited | fixed |
 | [B1711](b1711-a-member-with-no-descriptors.md) | a member with no descriptors died | fixed |
 | [B1712](b1712-a-cut-off-keeper-replaced-hosts-while-others-were-down.md) | a keeper that was cut off from some hosts replaced their shelves while others were down | fixed |
-| [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can lose seats while a very large loss is repaired | **open** |
+| [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can be replaced while a very large loss is repaired | **open** |
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota by leaving the same files unfinished again, or at each keeper | **partly fixed** |
 | [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder could bring back a revoked invitation | fixed |
@@ -578,10 +578,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
 | [B2043](b2043-a-crowd-too-small-to-fill-the-links.md) | the test of fetching parts ahead failed now and then | fixed |
 | [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | replaced keepers denied new files, if they still ran and no old host reached the new ones | fixed |
-| [B2051](b2051-two-silences-are-taken-for-one.md) | two short outages of a host cost it its seats, if it was back only while its keeper restarted a second time | **partly fixed** |
+| [B2051](b2051-two-silences-are-taken-for-one.md) | a host is replaced after two short outages, if its keeper restarted in between | **partly fixed** |
 | [B2060](b2060-stat-calls-a-copied-file-lost.md) | `stat` says `lost` of a file whose slots are on copies with no seat | fixed |
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
-| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | a keeper's whole folder from before a change of members makes a sound catalog count as lost, if it meets a host that missed the change too | **partly fixed** |
+| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | a keeper's backup from before a change of members can make a sound catalog count as lost | **partly fixed** |
 | [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **partly fixed** |
 | [B2100](b2100-a-damaged-note-made-the-best-log-lose.md) | after a change of members, damage to one small file made the newest catalog lose to an older one | fixed |
 | [B2101](b2101-witnesses-whose-disks-hung.md) | witnesses whose disks hung stopped all stores, under a green status | fixed |
@@ -634,10 +634,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2302](b2302-a-count-left-a-killed-host-down.md) | `--count` left a killed host down, and one deleted folder broke `status` and `leave` | fixed |
 | [B2303](b2303-one-corrupt-inode-kept-a-node-down.md) | a corrupt inode of one of a node's top folders keeps it down | **partly fixed** |
 | [B2304](b2304-no-way-back-after-a-change-of-members.md) | after a change of members a keeper could not go back to 0.1.0 | fixed |
-| [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can leave a hole that keeps other hosts from leaving, if its holder never finishes it | **partly fixed** |
+| [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can keep other hosts from leaving, if one host never gets its slot | **partly fixed** |
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |
 | [B2307](b2307-overrule-brought-back-a-removed-keeper.md) | `keeper announce --overrule` brought back a keeper that its own folder had removed | fixed |
-| [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted before a command has called that safe | **partly fixed** |
+| [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted too soon | **partly fixed** |
 | [B2400](b2400-head-of-a-small-file-came-from-memory.md) | the gateway's `HEAD` of a small file in a name says 200 from memory, though its hosts are down | fixed |
 | [B2401](b2401-a-copy-gave-new-bytes-the-old-checksum.md) | a copy by `Change.From` gave new bytes the old checksum | fixed |
 | [B2402](b2402-a-second-put-got-past-the-check-of-paths.md) | a second `put --name --remove` of two folders gave a path to the file that had been refused it | fixed |
@@ -646,11 +646,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2431](b2431-a-member-that-missed-two-changes.md) | a member that missed a change of members and its reversal took the catalog back | fixed |
 | [B2432](b2432-an-old-folder-knows-no-running-keeper.md) | a copy of the admin's folder can give no order once all the keepers that it knows are gone | fixed |
 | [B2433](b2433-status-may-not-name-the-awaited-keeper.md) | after a change of members, `status` does not always name the keeper that is awaited | **open** |
-| [B2434](b2434-a-keeper-that-is-brought-back-stays-stopped.md) | a removed keeper that still runs must be restarted if an overrule brings it back | **open** |
+| [B2434](b2434-a-keeper-that-is-brought-back-stays-stopped.md) | a removed keeper that still runs must be restarted if `--overrule` brings it back | **open** |
 | [B2435](b2435-the-old-release-refuses-a-changed-folder.md) | after a change of members, release 0.1.0 cannot read the admin's folder | no bug |
 | [B2460](b2460-a-lost-catalog-with-no-quorum.md) | keepers with an old or lost catalog and no quorum cannot say where a file is | **partly fixed** |
 | [B2461](b2461-the-judge-takes-two-losses-for-one.md) | the drill's judge can take two losses of a slot for one late repair | **open** |
-| [B2462](b2462-a-trashed-shelf-outranks-its-successor.md) | if a catalog is lost after a copy of the keepers has run, an honest host can lose a seat to an earlier holder | **open** |
+| [B2462](b2462-a-trashed-shelf-outranks-its-successor.md) | if a backup of the keepers has run and the catalog is then lost, an honest host can be replaced by an earlier one | **open** |
 | [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blames the swarm for a replaced liar's upload, after a rollback | **open** |
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |
 | [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | fixed |
@@ -659,7 +659,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2571](b2571-short-outages-raise-the-alarm-of-a-stolen-key.md) | `status` suspected a stolen key after short outages or disk errors | fixed |
 | [B2572](b2572-verify-takes-unheard-hosts-for-lost-slots.md) | just after a lost catalog, `verify` says that a whole file should be stored again | fixed |
 | [B2590](b2590-an-outage-lifts-the-limit-on-an-invitation.md) | while an outage leaves only two invitations with hosts, one of them can get enough seats to take a file | fixed |
-| [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within a grace | **open** |
+| [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within five minutes | **open** |
 | [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge could miss the drop of a needed slot from a host that once lied | fixed |
 | [B2610](b2610-packs-were-sent-again-on-a-keepers-word.md) | on a slow link, `put --name` sends unchanged files again if only the keeper cannot reach one of their hosts | fixed |
 | [B2611](b2611-proofs-overran-the-rate.md) | under a low `--rate`, the proofs of `put --name` exceed it for a second at a time | **partly fixed** |
@@ -671,8 +671,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2640](b2640-ls-with-no-keeper-is-slow.md) | with no keeper, `ls` was slower than in release 0.1.0, and failed under a short `--timeout` | fixed |
 | [B2641](b2641-status-forgets-an-unlisted-file.md) | after a rollback, `status` at times neither counted nor named a file that only a lying keeper took, and that has one slot left | fixed |
 | [B2660](b2660-a-resume-after-a-change-of-key-dropped-sound-keys.md) | after a change of key, one lost leaf made `name resume` drop sound keys | fixed |
-| [B2680](b2680-a-proof-was-late-while-keepers-were-cut-off.md) | a slot can go unchallenged for longer than a period while keepers are cut off | **open** |
-| [B2681](b2681-sure-but-not-yet-not-found.md) | an ID that was never stored can be `unavailable` while `status` is sure | **open** |
+| [B2680](b2680-a-proof-was-late-while-keepers-were-cut-off.md) | a slot can go unchecked for over 20 minutes while keepers are cut off | **open** |
+| [B2681](b2681-sure-but-not-yet-not-found.md) | an ID that was never stored can be `unavailable`, though `status` says that the keepers know of every file | **open** |
 | [B2682](b2682-a-second-copy-after-an-old-catalog.md) | a file that is stored again after an old or lost catalog can get a second copy | **open** |
 | [B2683](b2683-an-offer-panicked-on-a-group-sealed-empty.md) | an offer failed with a panic if the keeper's latest group had been sealed empty | fixed |
 | [B2720](b2720-keys-were-published.md) | keys were published by pipes, the gateway and S3, and chains' keys by `put` | fixed |
@@ -691,7 +691,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2842](b2842-keepers-gave-up-their-work-on-full-links.md) | keepers gave up their work, several at once, when repairs filled the hosts' links | fixed |
 | [B2843](b2843-test-reads-kept-slow-links-full.md) | test reads filled slow links, and each that was late ordered another | fixed |
 | [B2844](b2844-a-blind-keeper-believes-lying-probers.md) | a keeper that is cut off from most hosts believes the liars among the few that it reaches | **open** |
-| [B2845](b2845-holes-of-a-late-listed-file-cost-seats.md) | a file that was listed late, and could not be rebuilt, cost sound hosts their seats | **open** |
+| [B2845](b2845-holes-of-a-late-listed-file-cost-seats.md) | a file that the keepers learn of late, and cannot rebuild, can have sound hosts replaced | **open** |
 | [B2880](b2880-a-lost-catalog-forgets-an-invitation.md) | after a lost catalog, an upgraded network stored with no limit and without its admin's word on sides | fixed |
 | [B2881](b2881-no-repair-onto-a-private-address.md) | in a public network a lost slot is not rebuilt, if the only hosts that could take it have private addresses | fixed |
 | [B2882](b2882-an-old-folder-whose-code-the-sides-do-not-fit.md) | an old copy of the admin's folder cannot overrule, if the swarm's sides do not fit its code | fixed |
@@ -704,7 +704,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3042](b3042-a-seat-moves-after-two-short-outages.md) | after a lost catalog, a holder could be given holes that it did not have, and lose its seat for them | fixed |
 | [B3140](b3140-a-relayed-store-starts-slowly-on-a-slow-uplink.md) | on an uplink of 1 Mbit/s a relayed store loses about a minute at its start | **partly fixed** |
 | [B3141](b3141-relayed-stores-miss-their-promised-speed.md) | with Ethernet's packets a relayed store was slower than promised, and 1 Gbit/s gained nothing | **partly fixed** |
-| [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a storm can heal late | **open** |
+| [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a large loss can be repaired late | **open** |
 | [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 upload that is tried again is dated from the retry, so a sync can miss a rewrite | fixed |
 | [B3251](b3251-calls-hung-behind-a-link-that-drops-large-packets.md) | behind a link that drops large packets, calls hung for over twelve minutes and then blamed hosts | fixed |
 | [B3260](b3260-an-unmarked-retry-was-dated-late.md) | Debian's aws-cli does not mark its retries, so its sync still missed a rewrite | fixed |
@@ -712,17 +712,17 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | after a time with no keeper and a clock that was put back, `proved_after` was too late | fixed |
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
 | [B3281](b3281-host-leave-waited-for-a-successor-out-of-reach.md) | `host leave` waited in silence for a successor that it could not call | fixed |
-| [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | a seat with holes can move at the end of a long scan, though its holder never got an order to fill them | **open** |
+| [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | after a lost catalog, a host that lacks some slots can be replaced before it is told to rebuild them | **open** |
 | [B3340](b3340-a-file-from-a-closed-gap-replaced-another.md) | a restore put one file over another, and exited 0 | fixed |
 | [B3370](b3370-a-crowd-makes-two-copies-as-witnesses-return.md) | a crowd that stores one file just after the witnesses have returned makes two copies | fixed |
-| [B3371](b3371-fetches-were-slow-in-two-storms.md) | in two of three storms fetches were slow and healing late, on a machine that was short of processor | **open** |
+| [B3371](b3371-fetches-were-slow-in-two-storms.md) | on machines that are short of processor, fetches can be slow while a large loss is repaired | **open** |
 | [B3372](b3372-a-host-makes-way-and-takes-no-seat.md) | a host can be told to hand over a stray to make way for a lost seat, and then not get that seat | fixed |
 | [B3390](b3390-a-starting-host-makes-its-folder-again.md) | a node whose disk went while it started made its folder again | fixed |
 | [B3391](b3391-two-fetches-begin-two-sweeps.md) | two fetches at one instant could each begin a sweep of all hosts | fixed |
 | [B3392](b3392-a-plain-keeper-forgets-with-the-members.md) | a keeper that had seen later writes said `not_found` with the others | fixed |
 | [B3393](b3393-a-holder-is-replaced-after-the-keepers-trouble.md) | a holder that has filled its holes can lose its seat once the catalog can be written again | fixed |
 | [B3394](b3394-a-refused-store-ends-a-pause-late.md) | a refused store could end one pause after its half minute | fixed |
-| [B3430](b3430-the-model-starves-all-keepers-but-one.md) | outside a storm, `drill model` lets only one keeper use each host | **open** |
+| [B3430](b3430-the-model-starves-all-keepers-but-one.md) | `drill model` lets only one keeper use each host, except after a large loss | **open** |
 | [B3490](b3490-a-restore-took-three-times-its-memory.md) | on a fast link a restore took up to three times its promised memory | fixed |
 | [B3491](b3491-a-late-stripe-made-the-uplink-seem-fast.md) | one late stripe could make a slow uplink seem fast, and a store then sent its files three times over | fixed |
 | [B3492](b3492-relays-that-never-answer-can-cost-a-minute.md) | relays that never answered now and then cost a store over 20 seconds | fixed |
@@ -730,8 +730,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3660](b3660-temporary-files-fill-the-hosts-that-a-store-needs.md) | in a small or uneven network, temporary files can leave no room for a permanent one | fixed |
 | [B3690](b3690-a-sum-outlasted-its-epoch.md) | a sum that was held back until a new epoch still made its slots held | fixed |
 | [B3691](b3691-a-broken-sum-forced-proofs-for-free.md) | a host that stalled or broke off its sum got Merkle proofs past the keeper's pacing | fixed |
-| [B3692](b3692-forcing-proofs-delays-a-hosts-challenges.md) | under sums, hosts that force Merkle proofs can put off their own challenges | **open** |
-| [B3693](b3693-the-tagged-share-stays-under-one.md) | the tagged share stays under 1 while files are being stored | **open** |
+| [B3692](b3692-forcing-proofs-delays-a-hosts-challenges.md) | with compact proofs (sums), hosts that insist on full ones are checked late | **open** |
+| [B3693](b3693-the-tagged-share-stays-under-one.md) | `tagged_share` in `status` stays under 1 while files are being stored | **open** |
 | [B3694](b3694-tags-alone-prove-a-sparse-file.md) | a host's tags alone often proved a file with long runs of zeros | fixed |
 | [B3710](b3710-a-temporary-slot-passed-verify-for-a-permanent-one.md) | a temporary slot passed `verify --proofs-only` for a permanent one | fixed |
 | [B3830](b3830-a-long-tmpdir-hid-a-running-host.md) | `host status` took a running host to be stopped, if both its folder's path and `TMPDIR` were long | fixed |
@@ -743,22 +743,22 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3930](b3930-status-missed-a-host-that-is-too-old.md) | `status` once gave no warning of a running host that is too old | fixed |
 | [B3950](b3950-two-benchmarks-do-not-run.md) | `drill links --cases paused-keeper` and `minio.sh` fail | **open** |
 | [B3951](b3951-small-restores-on-loopback-are-slower.md) | on loopback, a restore of many small files can be slower than in release 0.1 | **open** |
-| [B3952](b3952-the-aged-model-moved-a-good-hosts-shelves.md) | in one run of the aged model, about one good host's shelves were moved | **open** |
+| [B3952](b3952-the-aged-model-moved-a-good-hosts-shelves.md) | in one modelled run of an old network, a sound host was replaced | **open** |
 | [B3970](b3970-an-ended-group-got-files-and-no-seats.md) | a keeper with a failing index gave an ended group files and no seats | fixed |
-| [B3971](b3971-a-full-scan-leaves-too-little-of-the-deadline.md) | a repair is late if a recovery scan takes its full 20 minutes, and the free hosts lie or are slow | **open** |
+| [B3971](b3971-a-full-scan-leaves-too-little-of-the-deadline.md) | a loss just before a lost catalog is repaired late, if the free hosts lie or are slow | **open** |
 | [B3972](b3972-a-lost-catalog-forgets-a-hosts-downtime.md) | a lost catalog forgets that a host is mostly down, so its slots are repaired late | **open** |
-| [B3973](b3973-a-seat-goes-from-one-mostly-down-host-to-another.md) | when most hosts are mostly down, a seat can go from one of them to another | **open** |
-| [B3974](b3974-a-host-that-turns-slow-while-keepers-are-cut-off.md) | a host that becomes very slow while all keepers are cut off from it can lose its seats | **open** |
-| [B3975](b3975-a-refusers-seat-goes-to-the-host-that-the-client-avoids.md) | two hostile hosts can fail a store, if one refuses its shelf and the other takes its place | **open** |
+| [B3973](b3973-a-seat-goes-from-one-mostly-down-host-to-another.md) | when most hosts are mostly down, a repair can go from one of them to another | **open** |
+| [B3974](b3974-a-host-that-turns-slow-while-keepers-are-cut-off.md) | a host that becomes very slow while all keepers are cut off from it can be replaced | **open** |
+| [B3975](b3975-a-refusers-seat-goes-to-the-host-that-the-client-avoids.md) | two hostile hosts can fail a store, if one refuses it and the other takes its place | **open** |
 | [B3976](b3976-a-forger-keeps-its-hole-in-a-falsely-acknowledged-file.md) | a liar whose ban waits keeps its slot of a file that a stolen key acknowledged, so that slot is not repaired | **open** |
-| [B3977](b3977-invited-liars-are-asked-before-an-honest-guest.md) | invited hosts that have failed a rebuild are asked again before a guest that has not, so a repair can be late | **open** |
+| [B3977](b3977-invited-liars-are-asked-before-an-honest-guest.md) | invited hosts that have failed a rebuild are asked again before other hosts, so a repair can be late | **open** |
 | [B3978](b3978-liars-whose-bans-wait-keep-seats-moving.md) | liars whose bans wait for the admin can keep shelves moving without end | **open** |
 | [B3979](b3979-the-warning-of-a-late-loss-lapsed-at-the-verdict.md) | the warning of a late repair can lapse as the lost host is declared gone | **open** |
 | [B3980](b3980-the-judge-dates-a-restart-by-its-end.md) | the drill's judge blames a host that was down for over an hour for keeping a vanished client's slot | **open** |
 | [B3981](b3981-the-judge-takes-a-silent-stray-for-the-holder.md) | the drill's judge takes a silent host with a stray shelf for a seat's holder | **open** |
 | [B3982](b3982-a-thiefs-order-that-half-failed-is-not-recorded.md) | the drill does not record a thief's order that a host carried out, but answered with an error | **open** |
 | [B3983](b3983-one-lucky-store-is-the-judges-witness.md) | the drill's judge takes one store that got through for a sign that the swarm had hosts for any | **open** |
-| [B4010](b4010-a-tricklers-successor-died-at-once.md) | a repair was late when a trickler's successor died at once | **open** |
+| [B4010](b4010-a-tricklers-successor-died-at-once.md) | a repair was late when a very slow host's replacement died at once | **open** |
 | [B4011](b4011-a-starved-drill-dates-repairs-late.md) | a starved drill dates repairs late, and then blames `status` | **open** |
 | [B4040](b4040-a-leave-waits-for-an-invited-host-unsaid.md) | `host leave` asks for more hosts when only an invited one would do, and the admin is not told | **open** |
 | [B4041](b4041-usage-omits-the-allowance.md) | `usage` does not show the allowance for temporary files | **open** |

@@ -12,7 +12,7 @@ its channels' addresses. [A simulator that replays](../a-simulator-that-replays.
 Both causes were mended in 045acc2, and the runtime now stops any run in which a goroutine runs out of turn. The three seeds that had differed, 500022, 500027 and 500030, replay there.
 CI runs seeds 1 to 500, a range that was chosen beforehand, and replays twenty. A seed of that range that shows an open bug goes into `.ci/known-seeds`, and must then break just the promises that are listed.
 
-Fresh seeds will still find the [open bugs](open.md) now and then. These of CI's range failed on the way, and each was traced:
+Fresh seeds will still find the [open bugs](../../README.md#known-issues) now and then. These of CI's range failed on the way, and each was traced:
 
 | seed, at 5e9cbf0 | broke | cause |
 |---|---|---|

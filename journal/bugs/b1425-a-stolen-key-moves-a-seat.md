@@ -1,4 +1,4 @@
-# B1425: a stolen keeper's key can take an honest host's seat
+# B1425: a stolen keeper's key can have an honest host replaced
 
 Status: open. Effect: repair.
 

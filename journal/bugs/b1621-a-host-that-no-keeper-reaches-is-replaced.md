@@ -1,4 +1,4 @@
-# B1621: a sound host loses its seats if no keeper can reach it for long
+# B1621: a sound host is replaced if no keeper can reach it for long
 
 Status: open. Effect: repair.
 

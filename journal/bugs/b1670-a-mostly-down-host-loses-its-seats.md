@@ -1,4 +1,4 @@
-# B1670: a host that is down more than it is up loses its seats, though each outage is under five minutes
+# B1670: a host that is down more than it is up is replaced, though each outage is under five minutes
 
 Status: open. Effect: repair.
 

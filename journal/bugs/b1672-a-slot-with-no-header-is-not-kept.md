@@ -1,4 +1,4 @@
-# B1672: a slot that has lost both its header and its shelf's log can go to the trash with no challenge of a successor
+# B1672: a slot that is damaged in three places can go to the trash with no check that another host has it
 
 Status: partly fixed. Effect: repair.
 

@@ -1,4 +1,4 @@
-# B1692: in a closed network with few invited hosts, losing n−k of them stops names and S3, however many guests remain
+# B1692: in a closed network with few invited hosts, losing n−k of them stops names and S3, however many others remain
 
 Status: open. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B1702: in a storm among tens of thousands of hosts, stores can wait for minutes
+# B1702: while a large loss among tens of thousands of hosts is repaired, stores can wait for minutes
 
 Status: partly fixed. Effect: requests. Not reproduced.
 

@@ -1,4 +1,4 @@
-# B1704: a host in every flood at once, or a keeper with 60 million files, can pass its bound on memory
+# B1704: a host that is flooded in every way at once, or a keeper with 60 million files, can use more memory than promised
 
 Status: partly fixed. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B171: a host that cannot keep up with its challenges, or feigns that, puts them off
+# B171: a host that is slow to answer, or feigns it, is checked late, so its losses are found late
 
 Status: partly fixed. Effect: repair.
 

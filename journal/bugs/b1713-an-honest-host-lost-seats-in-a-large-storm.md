@@ -1,4 +1,4 @@
-# B1713: an honest host can lose seats while a very large loss is repaired
+# B1713: an honest host can be replaced while a very large loss is repaired
 
 Status: open. Effect: repair.
 

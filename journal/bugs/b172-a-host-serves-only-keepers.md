@@ -1,4 +1,4 @@
-# B172: a host that serves only the keepers' addresses keeps its seats, if other hosts vouch for it, and `stat` counts its slots as held
+# B172: `stat` counts the slots of a host that serves the keepers and no readers, if other hosts vouch for it
 
 Status: partly fixed. Effect: misleading.
 

@@ -1,4 +1,4 @@
-# B2051: two short outages of a host cost it its seats, if it was back only while its keeper restarted a second time
+# B2051: a host is replaced after two short outages, if its keeper restarted in between
 
 Status: partly fixed. Effect: repair.
 

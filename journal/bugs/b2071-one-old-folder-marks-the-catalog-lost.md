@@ -1,4 +1,4 @@
-# B2071: a keeper's whole folder from before a change of members makes a sound catalog count as lost, if it meets a host that missed the change too
+# B2071: a keeper's backup from before a change of members can make a sound catalog count as lost
 
 Status: partly fixed. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B2305: a killed `put` can leave a hole that keeps other hosts from leaving, if its holder never finishes it
+# B2305: a killed `put` can keep other hosts from leaving, if one host never gets its slot
 
 Status: partly fixed. Effect: repair.
 

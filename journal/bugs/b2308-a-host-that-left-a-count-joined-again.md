@@ -1,4 +1,4 @@
-# B2308: a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted before a command has called that safe
+# B2308: a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted too soon
 
 Status: partly fixed. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B2434: a removed keeper that still runs must be restarted if an overrule brings it back
+# B2434: a removed keeper that still runs must be restarted if `--overrule` brings it back
 
 Status: open. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B2462: if a catalog is lost after a copy of the keepers has run, an honest host can lose a seat to an earlier holder
+# B2462: if a backup of the keepers has run and the catalog is then lost, an honest host can be replaced by an earlier one
 
 Status: open. Effect: repair.
 

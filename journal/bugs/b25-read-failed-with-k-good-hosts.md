@@ -1,4 +1,4 @@
-# B25: a read failed with k good hosts running
+# B25: many false records under a file's content ID can delay its readers
 
 Status: partly fixed. Effect: requests.
 

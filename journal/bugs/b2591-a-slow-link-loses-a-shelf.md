@@ -1,4 +1,4 @@
-# B2591: an honest host loses a shelf if its link cannot carry the proofs within a grace
+# B2591: an honest host loses a shelf if its link cannot carry the proofs within five minutes
 
 Status: open. Effect: repair.
 

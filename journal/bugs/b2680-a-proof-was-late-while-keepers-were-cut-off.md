@@ -1,4 +1,4 @@
-# B2680: a slot can go unchallenged for longer than a period while keepers are cut off
+# B2680: a slot can go unchecked for over 20 minutes while keepers are cut off
 
 Status: open. Effect: repair. Not reproduced.
 

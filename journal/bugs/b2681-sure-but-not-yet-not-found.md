@@ -1,4 +1,4 @@
-# B2681: an ID that was never stored can be `unavailable` while `status` is sure
+# B2681: an ID that was never stored can be `unavailable`, though `status` says that the keepers know of every file
 
 Status: open. Effect: requests.
 

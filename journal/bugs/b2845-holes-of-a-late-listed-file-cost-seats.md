@@ -1,4 +1,4 @@
-# B2845: a file that was listed late, and could not be rebuilt, cost sound hosts their seats
+# B2845: a file that the keepers learn of late, and cannot rebuild, can have sound hosts replaced
 
 Status: open. Effect: repair. Not reproduced.
 

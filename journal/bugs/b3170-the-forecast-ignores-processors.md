@@ -1,4 +1,4 @@
-# B3170: on machines that are short of processor, a storm can heal late
+# B3170: on machines that are short of processor, a large loss can be repaired late
 
 Status: open. Effect: repair. Not reproduced.
 

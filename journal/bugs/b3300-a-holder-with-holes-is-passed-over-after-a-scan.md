@@ -1,4 +1,4 @@
-# B3300: a seat with holes can move at the end of a long scan, though its holder never got an order to fill them
+# B3300: after a lost catalog, a host that lacks some slots can be replaced before it is told to rebuild them
 
 Status: open. Effect: repair. Not reproduced.
 

@@ -1,4 +1,4 @@
-# B3371: in two of three storms fetches were slow and healing late, on a machine that was short of processor
+# B3371: on machines that are short of processor, fetches can be slow while a large loss is repaired
 
 Status: open. Effect: repair. Not reproduced.
 

@@ -1,4 +1,4 @@
-# B3430: outside a storm, `drill model` lets only one keeper use each host
+# B3430: `drill model` lets only one keeper use each host, except after a large loss
 
 Status: open. Effect: tests.
 

@@ -1,4 +1,4 @@
-# B3692: under sums, hosts that force Merkle proofs can put off their own challenges
+# B3692: with compact proofs (sums), hosts that insist on full ones are checked late
 
 Status: open. Effect: repair.
 

@@ -1,4 +1,4 @@
-# B3693: the tagged share stays under 1 while files are being stored
+# B3693: `tagged_share` in `status` stays under 1 while files are being stored
 
 Status: open. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B381: a shelf of a lost group under a revoked label keeps its host from leaving
+# B381: after a lost catalog, `host leave` can wait for good on a shelf that the keepers no longer know
 
 Status: partly fixed. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B39: an old swarm had more shelves than it could prove, and more host numbers than gossip could carry
+# B39: an old network keeps gaining shelves to prove, even from few bytes
 
 Status: partly fixed. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B3952: in one run of the aged model, about one good host's shelves were moved
+# B3952: in one modelled run of an old network, a sound host was replaced
 
 Status: open. Effect: repair. Not reproduced.
 

@@ -1,4 +1,4 @@
-# B3971: a repair is late if a recovery scan takes its full 20 minutes, and the free hosts lie or are slow
+# B3971: a loss just before a lost catalog is repaired late, if the free hosts lie or are slow
 
 Status: open. Effect: repair. Not reproduced.
 

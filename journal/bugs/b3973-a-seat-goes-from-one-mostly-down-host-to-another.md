@@ -1,4 +1,4 @@
-# B3973: when most hosts are mostly down, a seat can go from one of them to another
+# B3973: when most hosts are mostly down, a repair can go from one of them to another
 
 Status: open. Effect: repair. Not reproduced.
 

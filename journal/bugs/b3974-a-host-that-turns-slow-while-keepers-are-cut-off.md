@@ -1,4 +1,4 @@
-# B3974: a host that becomes very slow while all keepers are cut off from it can lose its seats
+# B3974: a host that becomes very slow while all keepers are cut off from it can be replaced
 
 Status: open. Effect: repair. Not reproduced.
 

@@ -1,4 +1,4 @@
-# B3975: two hostile hosts can fail a store, if one refuses its shelf and the other takes its place
+# B3975: two hostile hosts can fail a store, if one refuses it and the other takes its place
 
 Status: open. Effect: requests. Not reproduced.
 

@@ -1,4 +1,4 @@
-# B3977: invited hosts that have failed a rebuild are asked again before a guest that has not, so a repair can be late
+# B3977: invited hosts that have failed a rebuild are asked again before other hosts, so a repair can be late
 
 Status: open. Effect: repair. Not reproduced.
 

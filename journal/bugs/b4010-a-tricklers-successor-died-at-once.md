@@ -1,4 +1,4 @@
-# B4010: a repair was late when a trickler's successor died at once
+# B4010: a repair was late when a very slow host's replacement died at once
 
 Status: open. Effect: repair. Not reproduced.
 

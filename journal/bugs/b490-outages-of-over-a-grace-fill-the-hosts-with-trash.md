@@ -1,4 +1,4 @@
-# B490: outages of over a grace fill the hosts with trash, and leave no room for repairs
+# B490: many outages of over five minutes fill the hosts' trash, and leave no room for repairs for a day
 
 Status: open. Effect: repair.
 

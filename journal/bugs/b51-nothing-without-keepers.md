@@ -1,6 +1,6 @@
-# B51: with no keeper nothing is repaired
+# B51: with no keeper nothing is repaired, so a large network starts to lose files after two or three days
 
-Status: partly fixed. Effect: repair.
+Status: partly fixed. Effect: loss.
 
 ## How it showed
 With all keepers stopped and every host running, `get` exited 4 (`unavailable`). With two keepers of three stopped, a dead host's slots

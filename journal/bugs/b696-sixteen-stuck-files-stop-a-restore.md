@@ -1,4 +1,4 @@
-# B696: files on very slow hosts can hold up the rest of a list, if they are large or no keeper is within 250 ms
+# B696: files on very slow hosts can hold up the rest of a `get --list`
 
 Status: partly fixed. Effect: requests.
 

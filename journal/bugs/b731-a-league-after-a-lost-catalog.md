@@ -1,4 +1,4 @@
-# B731: after a lost catalog, k hosts can have honest hosts' seats moved
+# B731: after a lost catalog, k hostile hosts can have honest hosts replaced
 
 Status: open. Effect: requests.
 

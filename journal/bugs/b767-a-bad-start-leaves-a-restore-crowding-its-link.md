@@ -1,4 +1,4 @@
-# B767: a restore that starts on a slow link while that is busy crowds it to its end
+# B767: a restore that starts on a slow, busy link runs at half speed to its end
 
 Status: partly fixed. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B825: a guest stays in an invited seat while an invited host has a guest's seat of the same group
+# B825: with few invited hosts, an uninvited one can stay where an invited one should be, and `status` keeps warning
 
 Status: open. Effect: repair.
 

@@ -1,4 +1,4 @@
-# B860: a lying rebuilder can make a shelf late that is too large to be rebuilt twice
+# B860: a lying host can delay the repair of a very large file from the first release
 
 Status: open. Effect: repair.
 

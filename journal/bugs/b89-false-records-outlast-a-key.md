@@ -1,4 +1,4 @@
-# B89: after a lost catalog, a stolen keeper's junk in a lost slot's place on every free host holds up that repair until a host joins
+# B89: after a lost catalog, junk that was stored with a stolen keeper's key can hold up a repair until a host joins
 
 Status: partly fixed. Effect: repair.
 

@@ -1,4 +1,4 @@
-# B895: with no keeper, a reader misses hosts that have changed their address or only just joined, and waits for slow ones only with `--timeout`
+# B895: with no keeper, a reader misses hosts that have moved or only just joined
 
 Status: open. Effect: requests.
 

@@ -1,4 +1,4 @@
-# B935: a front that restarts forgets its unfinished multipart uploads
+# B935: the S3 server forgets its unfinished multipart uploads when it restarts
 
 Status: open. Effect: requests.
 
