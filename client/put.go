@@ -21,6 +21,9 @@ func (c *Client) Put(ctx context.Context, r io.ReaderAt, size int64, opts ...Put
 // PutFile stores the file at path as [Client.Put] does, and returns its size too.
 // A pipe or a device is read as by [Client.PutStream].
 func (c *Client) PutFile(ctx context.Context, path string, opts ...PutOption) (ContentID, int64, error) {
+	if isPipe(path) {
+		return c.putPipe(ctx, path, opts)
+	}
 	f, err := os.Open(path)
 	if err != nil {
 		return ContentID{}, 0, err
@@ -47,6 +50,7 @@ func (c *Client) PutOpened(ctx context.Context, f *os.File, opts ...PutOption) (
 // PutStream stores all that r yields as [Client.Put] does, and returns its size
 // too. Nothing of a part can be sent before all of it is hashed, so a long stream passes
 // through a file of up to 256 MiB in [os.TempDir]. All of a client's streams share six more, to store several parts at once.
+// The end of ctx is noticed only between reads, so the caller must close a reader that blocks.
 //
 // A file that release 0f04413 stored in one piece is recognised only if all of it fits in those, which is up to 1.75 GiB.
 func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) (ContentID, int64, error) {

@@ -59,7 +59,10 @@ type versionBatch struct {
 func (b *versionBatch) commit(ctx context.Context) (err error) {
 	n := b.name
 	_, bounded := ctx.Deadline()
-	base, raced := n.known(), false
+	base, raced, staged := n.known(), false, b.writes[0].Staged
+	if staged != nil && base != nil && base.Ref.Number < staged.base.Ref.Number {
+		base = nil // What the older version lacks would pass for another writer's changes.
+	}
 	for tries := 0; bounded || tries < maxOvertaken; base, tries = nil, tries+1 {
 		fresh := base == nil
 		if fresh {
@@ -67,7 +70,7 @@ func (b *versionBatch) commit(ctx context.Context) (err error) {
 				return err
 			}
 		}
-		if staged := b.writes[0].Staged; staged != nil {
+		if staged != nil {
 			if base, err = staged.rebase(ctx, base); err != nil {
 				return err
 			}

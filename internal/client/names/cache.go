@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/format/listing"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -38,14 +39,26 @@ type cached[K comparable, V any] struct {
 }
 
 type cacheLoad struct {
-	done chan struct{}
-	err  error
+	patience int // of the loader; see [patienceOf]
+	done     chan struct{}
+	err      error
 }
 
-// get returns a key's value, from load if need be. Those who wait share a failure, unless it is due to the loader's context.
+// patienceOf ranks a read by how long it waits for a swarm that is unavailable: not at all, briefly, or until its deadline.
+func patienceOf(ctx context.Context) int {
+	if core.IsHurried(ctx) {
+		return 0
+	} else if _, bounded := ctx.Deadline(); !bounded {
+		return 1
+	}
+	return 2
+}
+
+// get returns a key's value, from load if need be. Those who wait share a failure, unless it is due to the loader's context,
+// or they would have tried for longer.
 func (c *cache[K, V]) get(ctx context.Context, key K, load func() (_ V, bytes int, _ error)) (V, error) {
 	for {
-		value, found, other := c.lookUp(key)
+		value, found, other := c.lookUp(key, patienceOf(ctx))
 		if found {
 			return value, nil
 		} else if other == nil {
@@ -56,7 +69,7 @@ func (c *cache[K, V]) get(ctx context.Context, key K, load func() (_ V, bytes in
 		case <-ctx.Done():
 			return value, errs.Interrupted(ctx, errs.ErrUnfinished)
 		}
-		if other.err != nil {
+		if other.err != nil && other.patience >= patienceOf(ctx) {
 			return value, other.err
 		}
 	}
@@ -72,7 +85,7 @@ func (c *cache[K, V]) get(ctx context.Context, key K, load func() (_ V, bytes in
 }
 
 // lookUp returns a key's value, or else the load that is under way. If there is neither, the caller must load it.
-func (c *cache[K, V]) lookUp(key K) (value V, found bool, loading *cacheLoad) {
+func (c *cache[K, V]) lookUp(key K, patience int) (value V, found bool, loading *cacheLoad) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if place := c.values[key]; place != nil {
@@ -83,7 +96,7 @@ func (c *cache[K, V]) lookUp(key K) (value V, found bool, loading *cacheLoad) {
 	} else if c.loading == nil {
 		c.loading = map[K]*cacheLoad{}
 	}
-	c.loading[key] = &cacheLoad{done: make(chan struct{})}
+	c.loading[key] = &cacheLoad{patience: patience, done: make(chan struct{})}
 	return value, false, nil
 }
 

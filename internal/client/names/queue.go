@@ -57,6 +57,7 @@ type write struct {
 	ctx context.Context
 
 	mayLandIn atomic.Uint64 // the last version that it was decided for
+	alone     bool          // it shares its version with no other; see [writeQueue.repeatAlone]
 
 	done    chan struct{} // closed once these are set:
 	version uint64        // with an error, that in which it may yet land
@@ -140,6 +141,8 @@ func (q *writeQueue) next() (batch []*write) {
 	for _, w := range q.waiting {
 		switch {
 		case w.ctx.Err() != nil:
+		case len(batch) > 0 && (w.alone || batch[0].alone):
+			later = append(later, w)
 		case bytes >= maxBatchBytes || slices.ContainsFunc(w.Changes, clashes) || slices.ContainsFunc(w.Reads, clashes):
 			later = append(later, w)
 		default:
@@ -153,6 +156,23 @@ func (q *writeQueue) next() (batch []*write) {
 	return batch
 }
 
+// repeatAlone puts the writes of a batch that was denied back at the head of the queue, since the quota may have room for some of them.
+// It returns the rest: those that are no longer wanted, and removals, which need no quota and go on together in [Name.Submit].
+func (q *writeQueue) repeatAlone(batch []*write) (rest []*write) {
+	var again []*write
+	for _, w := range batch {
+		if w.OnlyRemoves || w.ctx.Err() != nil {
+			rest = append(rest, w)
+		} else {
+			w.alone, w.err, again = true, nil, append(again, w)
+		}
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(again, q.waiting...)
+	return rest
+}
+
 // serveWrites makes one version after another. Those who come during one version share the next.
 func (n *Name) serveWrites(q *writeQueue) {
 	unopposed := false
@@ -164,6 +184,9 @@ func (n *Name) serveWrites(q *writeQueue) {
 		cancel()
 		unopposed = err == nil && !b.opposed
 		writers := q.length() + len(batch)
+		if len(batch) > 1 && b.version == 0 && errs.CodeOf(err) == rpc.Denied {
+			batch = q.repeatAlone(batch)
+		}
 		for _, w := range batch {
 			if err != nil && w.err == nil && b.version > 0 {
 				w.version, w.err = b.version, err
