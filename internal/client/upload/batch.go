@@ -33,6 +33,7 @@ type batcher struct {
 type batch struct {
 	files  []*encodedFile
 	room   int64
+	spare  int64 // the most quota that any of its files must leave free
 	closed chan struct{} // once it takes no more files
 
 	offered atomic.Bool   // it is past waiting for the limiter
@@ -72,7 +73,7 @@ func (s *store) tryInBatches(ctx context.Context) (*store, error) {
 	_, bounded := ctx.Deadline()
 	for policy := newRetryPolicy(s.timing, s.files[0].entry.Code, bounded); ; {
 		began := time.Now()
-		b, first := s.uploader.batcher.join(s.files[0])
+		b, first := s.uploader.batcher.join(s.files[0], s.options.Spare)
 		if first {
 			s.sendBatch(ctx, b)
 		}
@@ -107,7 +108,7 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 		return
 	}
 	b.tried = s.uploader.newStore(NewOptions())
-	b.tried.files, b.tried.timing, b.tried.options.Spare = files, s.timing, s.options.Spare
+	b.tried.files, b.tried.timing, b.tried.options.Spare = files, s.timing, b.spare
 	keeper, reply, err := b.tried.offerToAny(ctx)
 	if err == nil {
 		err = b.tried.acknowledge(ctx, keeper, reply) // Each file looks for itself among those confirmed.
@@ -117,14 +118,14 @@ func (s *store) sendBatch(ctx context.Context, b *batch) {
 
 // join puts a file in the batch that is forming, or else in a new one, which the caller
 // must then send. A store that has no others beside it does not wait for any.
-func (bs *batcher) join(file *encodedFile) (_ *batch, first bool) {
+func (bs *batcher) join(file *encodedFile, spare int64) (_ *batch, first bool) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
 	size, b := file.slotSize(), bs.forming
 	if first = b == nil || size > b.room || file.entry.Code != b.files[0].entry.Code || file.entry.Term != b.files[0].entry.Term; first {
 		b = bs.begin()
 	}
-	b.files, b.room = append(b.files, file), b.room-size
+	b.files, b.room, b.spare = append(b.files, file), b.room-size, max(b.spare, spare)
 	if b.room < size || len(b.files) == api.MaxBatch || bs.stores.Load() == 1 {
 		bs.close(b)
 	}

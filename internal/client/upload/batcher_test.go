@@ -18,14 +18,14 @@ func TestABatchWaitsOnlyBesideOtherStoresAndEndsWhenFull(t *testing.T) {
 		}
 		var bs batcher
 		bs.enter()
-		if lone, _ := bs.join(file); len(bs.finish(lone, time.Hour)) != 1 {
+		if lone, _ := bs.join(file, 0); len(bs.finish(lone, time.Hour)) != 1 {
 			t.Fatalf("a lone store's batch has %d files", len(lone.files))
 		}
 		bs.enter()
-		b, _ := bs.join(file)
+		b, _ := bs.join(file, 0)
 		fit, began := int(batchBytes/file.slotSize()), time.Now()
 		for range fit - 1 {
-			bs.join(file)
+			bs.join(file, 0)
 		}
 		if files := bs.finish(b, time.Hour); len(files) != fit || time.Since(began) >= time.Hour {
 			t.Fatalf("%d files after %v, where %d fit", len(files), time.Since(began), fit)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/ferrowood/holdfast/internal/client/streams"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -63,6 +64,23 @@ func (u *Uploader) shareFor(e slot.Entry) int64 {
 		return memoryFor(e)
 	}
 	return max(memoryFor(e), min(memoryBudget*int64(e.Code.N+1)/int64(u.core.MaxConns), memoryBudget))
+}
+
+// takeMemory waits for a store's share of the memory budget. It is safe to call free twice.
+func (u *Uploader) takeMemory(ctx context.Context, e slot.Entry) (free func(), _ error) {
+	share, freeTemporary := u.shareFor(e), func() {}
+	if e.Term.IsTemporary() {
+		temporary, part := u.refused.temporaryMemory(), min(share, temporaryBudget)
+		if err := temporary.Acquire(ctx, part); err != nil {
+			return nil, err
+		}
+		freeTemporary = func() { temporary.Release(part) }
+	}
+	if err := u.memory.Acquire(ctx, share); err != nil {
+		freeTemporary()
+		return nil, err
+	}
+	return sync.OnceFunc(func() { u.memory.Release(share); freeTemporary() }), nil
 }
 
 // An encoder is [slot.EncodeWide].

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -17,6 +19,22 @@ import (
 type refusedQueue struct {
 	mu     sync.Mutex
 	stores []*store
+
+	temporary *semaphore.Weighted // see [refusedQueue.temporaryMemory]
+}
+
+// temporaryBudget is the part of [memoryBudget] that temporary stores may hold. The rest is one large store's share under the default code.
+const temporaryBudget = memoryBudget * 5 / 6
+
+// temporaryMemory is where temporary stores wait before they ask for memory. A swarm can refuse them for
+// hours while it takes permanent files, and each keeps its share meanwhile, so they must not have all of it.
+func (q *refusedQueue) temporaryMemory() *semaphore.Weighted {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.temporary == nil {
+		q.temporary = semaphore.NewWeighted(temporaryBudget)
+	}
+	return q.temporary
 }
 
 // mayOffer reports whether no older store is waiting. If one is, or if always is set, it puts s in the queue.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -85,11 +84,10 @@ func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, 
 	if hosts := int(entry.Code.N); !isSmall(entry) && s.core.MaxConns < hosts {
 		return slot.ContentID{}, rpc.Errorf(rpc.Usage, "a file this large goes to %d hosts at once, and there are descriptors for only %d connections; raise `ulimit -n`", hosts, s.core.MaxConns)
 	}
-	memory := s.uploader.shareFor(entry)
-	if err := s.uploader.memory.Acquire(ctx, memory); err != nil {
+	freeMemory, err := s.uploader.takeMemory(ctx, entry)
+	if err != nil {
 		return slot.ContentID{}, errs.Interrupted(ctx, errQueued)
 	}
-	freeMemory := sync.OnceFunc(func() { s.uploader.memory.Release(memory) })
 	defer freeMemory()
 
 	file, err := s.encode(ctx, entry, r)
