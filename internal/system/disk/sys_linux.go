@@ -28,7 +28,21 @@ func extend(f *os.File, size int64) { _ = unix.Fallocate(int(f.Fd()), 0, size-1,
 
 func scatter(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
-func prefetch(f *os.File, off, n int64) { _ = unix.Fadvise(int(f.Fd()), off, n, unix.FADV_WILLNEED) }
+func prefetch(f *os.File, off, n int64) {
+	adviseInSteps(off, n, func(off, n int64) { _ = unix.Fadvise(int(f.Fd()), off, n, unix.FADV_WILLNEED) })
+}
+
+// leastAdvice is the most that Linux reads for one piece of advice on a USB 2 disk. It drops the rest in silence. Other disks allow more.
+const leastAdvice = 128 << 10
+
+// adviseInSteps asks for all of some bytes, which is one request on most disks, and then for each piece that may have been dropped.
+// Pages that are already on their way are not read again.
+func adviseInSteps(off, n int64, advise func(off, n int64)) {
+	advise(off, n)
+	for done := int64(leastAdvice); done < n; done += leastAdvice {
+		advise(off+done, min(leastAdvice, n-done))
+	}
+}
 
 func uncache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
