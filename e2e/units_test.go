@@ -43,3 +43,12 @@ func TestAUnitGivesItsNodeAFolderThatItCanWriteTo(t *testing.T) {
 		}
 	})
 }
+
+// B5050. systemd does not restart a unit that it has stopped with a mount, or has not started because a mount failed.
+func TestNoUnitIsStoppedWithItsDisk(t *testing.T) {
+	eachUnit(t, func(t *testing.T, unit string) {
+		if line := regexp.MustCompile(`(?m)^(Requires|RequiresMountsFor|Requisite|BindsTo|PartOf)=.*`).FindString(unit); line != "" {
+			t.Errorf("it has %s", line)
+		}
+	})
+}
