@@ -1,0 +1,53 @@
+package trash_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// The second side has just the two hosts that each group needs, so its seats cannot be drawn anew.
+func TestShelvesThatUntrashBringsBackGoAgainOnATightSide(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := rig.StoreIn(rig.StartClosedSwarmOf(t, 6, 6))
+		s.AddSomeInvited("second", 2)
+		s.SignSides(2, "second")
+		s.AwaitStatus("two shelves to move", func(r api.SwarmReport) bool { return r.Sides == 2 && r.GroupsExposed == 0 })
+		holders := s.AwaitWhole(s.F)
+		s.AwaitTrash(1, slices.DeleteFunc(s.Holders, func(h *rig.Node) bool { return slices.Contains(holders, h) })...)
+		s.Untrash()
+		time.Sleep(3 * time.Duration(s.Deadline))
+		var stuck error
+		if status := s.AnyStatus(); status.Strays > 0 {
+			stuck = fmt.Errorf("%d shelves are left over, and status warns of %q", status.Strays, rig.FirstWarning(status))
+		}
+		knownbug.Shows(t, "B5015", stuck)
+	})
+}
+
+// The host that comes back is the only one that could take a lost seat.
+func TestNoShelfIsHandedOverWhileItsGroupLacksSeats(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := rig.StoreIn(rig.StartSwarmOf(t, 4, 5, quorumtest.Deadline, false))
+		stray, dead := s.Holders[0], s.Holders[1:3]
+		stray.Stop()
+		s.AwaitWhole(s.F, stray)
+		rig.Stop(dead...)
+		s.Await("two holders to be gone", func() bool { return s.Standing(dead[0]) == api.Gone && s.Standing(dead[1]) == api.Gone })
+		s.Start(stray)
+		time.Sleep(time.Duration(s.Deadline))
+		var early error
+		if len(s.FilesOn(stray, ".trash")) > 0 {
+			early = errors.New("a shelf has gone to the trash, though three hosts cannot make the group whole")
+		}
+		knownbug.Shows(t, "B5016", early)
+	})
+}
