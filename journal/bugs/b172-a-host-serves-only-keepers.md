@@ -1,4 +1,4 @@
-# B172: `stat` counts the slots of a host that serves the keepers and no readers, if other hosts vouch for it
+# B172: `stat` can count the slots of a host that serves the keepers and no readers, if other hosts vouch for it
 
 Status: partly fixed. Effect: misleading.
 
@@ -30,10 +30,17 @@ It was not kept, since a copy with no seat is not audited ([B1670](b1670-a-mostl
 
 Standbys [do not make it safe](../standbys.md#what-standbys-do-not-end) to move a seat on hearsay, since a standby is handed over and may be gone in a day.
 
+## What `stat` says
+It said `whole` even while `status` warned of the host. From that warning on, the host's slots are now `suspect` (`Host.IsDisputed`). No seat moves on that hearsay, so liars can cause only a false `repairing`.
+It takes six failed reads in a row, which is up to two deadlines, and an accomplice that is drawn to read starts the count again.
+
+`stat` also asks each holder when it last read its slot, and could withhold `whole` if one does not answer. That was not built: it waits only two seconds, and a host can answer it and serve no read.
+
 ## Tests
+`TestASlotIsNotHeldWhileStatusWarnsThatNobodyCanReadFromItsHost` in `internal/keeper/lookup`.
 In `internal/keeper/tests/proofs`, `TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat`, whose case with an accomplice is an expected failure, and `TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost`.
 On real processes the file behind the firewalls now stays readable.
 
 ## Known issue
 A hostile host that proves its slots, and serves reads only to the keepers' addresses, keeps a seat if k−1 other hosts of that group cover for it. `status` warns once it has failed six other hosts in a row,
-and the admin can then revoke it. So does one that serves the keepers slowly. One that serves hosts too, and no other reader, is not found. A file stays readable while at most n−k of its hosts do so.
+`stat` then calls its slots `suspect`, and the admin can revoke it. So does one that serves the keepers slowly. One that serves hosts too, and no other reader, is not found. A file stays readable while at most n−k of its hosts do so.

@@ -125,7 +125,7 @@ func TestStatusWarnsOfAHostThatFailsEveryProber(t *testing.T) {
 		for _, step := range []struct {
 			finding          api.Finding
 			probes, disputed int
-		}{{api.Withheld, disputedAt - 1, 0}, {api.Wrong, 1, 1}, {api.Served, 1, 0}} {
+		}{{api.Withheld, view.DisputedAt - 1, 0}, {api.Wrong, 1, 1}, {api.Served, 1, 0}} {
 			api.ReadProbe.Handle(prober, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) { return step.finding, nil })
 			for range step.probes {
 				k.routineProbe(t.Context(), k.Host)

@@ -117,23 +117,19 @@ func (s *Service) routineProbeTimeout(host catalog.Host) time.Duration {
 	return wait
 }
 
-// disputedAt is how many routine probes in a row must fail for a warning: those of two
-// deadlines at most. Liars with a tenth of the seats could fake that once in a million times.
-const disputedAt = 6
-
 // ReportDisputed warns of hosts that fail other hosts' reads, and keep their seats because they
 // pass the keeper's. Such a host may be serving the keepers' addresses alone, which a keeper
 // cannot check for itself.
 func ReportDisputed(v *view.View, r *api.SwarmReport) {
 	var example *view.Host
 	for h := range v.All() {
-		if h.Status.FailedProbes >= disputedAt && h.Answering() && h.Shelves > 0 {
+		if h.IsDisputed() && h.Answering() && h.Shelves > 0 {
 			r.HostsDisputed, example = r.HostsDisputed+1, h
 		}
 	}
 	if example != nil {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts, such as %v, have failed the last %d hosts sent to read from them, "+
 			"and keep their seats because no keeper can confirm that; try them from another address",
-			r.HostsDisputed, example.Record.Peer.ID, disputedAt))
+			r.HostsDisputed, example.Record.Peer.ID, view.DisputedAt))
 	}
 }

@@ -133,7 +133,7 @@ func unlistedError(format string, args ...any) error {
 }
 
 // slotsOf reports on a copy's slots, and sums them up in a state. A slot whose proof is
-// overdue is suspect, whoever's fault that is.
+// overdue is suspect, whoever's fault that is. So is one whose host is disputed.
 func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []api.SlotReport, state string) {
 	code, counts := c.record.Code, map[string]int{}
 	overdue := time.Now().Add(-s.Settings.ProofPeriod() - s.Deadline.ProofLimit())
@@ -158,7 +158,7 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 		if time.Since(after) > s.WatchedFor() {
 			after = time.Time{} // Only wall clocks have measured the time in which no keeper ran.
 		}
-		if state == view.Held && proved[i].Before(overdue) && since.Before(overdue) {
+		if state == view.Held && (proved[i].Before(overdue) && since.Before(overdue) || v.Host(c.record.Seats[i].Host).IsDisputed()) {
 			state = view.Suspect
 		}
 		counts[state]++
