@@ -1,12 +1,17 @@
-# B250: in an open network, files that only a revoked keeper signed for are not repaired
+# B250: in an open network, files that only a revoked keeper signed for are not repaired, so they are lost as their hosts leave
 
-Status: partly fixed. Effect: repair.
+Status: partly fixed. Effect: loss.
 
 ## Where it stands
 A revoked keeper's label on an [invited host](../placing-invited-hosts.md) now counts as a removed keeper's does (`groups/describe.go`). An honest host refuses a revoked key, so it had the label before.
 Files that k such hosts prove are listed and repaired (`TestAFileThatOnlyARevokedKeySignedForIsRepairedIfItsHostsAreInvited`).
 
 It remains for guests, and so for an open network of them. A guest may be the thief's own host, and to believe its label would let a revoked key fill the swarm with junk: see "What was tried".
+
+Those files can now all be read. The catalog records only 8,192 for each host, and a reader that was told `catalog_lost` did not ask the hosts for the rest.
+While a host has shown more than that after a lost catalog, a keeper that misses no longer says that it knows all (`mayLackForgottenFiles` in `keeper/lookup`), and the reader then asks the hosts, as with no keeper.
+That costs a sweep for each miss meanwhile, which any host can bring about. To sweep after every `catalog_lost` would cost that for good. `stat` still does not know of such a file.
+The test is `TestFilesUnderARevokedLabelAreReadThoughTheCatalogHasNoRoomForThem` in `keeper/tests/keys`. It has not been run on real processes.
 
 The sections below tell what came before that change.
 
@@ -57,4 +62,4 @@ With one member of the three on 3a3fd73 the list was lost, as "Cost" says. `purg
 
 ## Known issue
 In an open network, if a keeper's key is revoked after a lost catalog, while hosts that the keepers know nothing of are away, files that only that key signed for are not repaired when those hosts return, unless k of them are invited.
-Up to 8,192 of them on each host can be read, and `status` names them: fetch them and store them again. Any more may not be found, and `status` warns of that. If you know those hosts, `holdfast invitation hosts` has all their files repaired. Bring every host back before you revoke a keeper's key.
+They can be read, and `status` counts up to 8,192 on each host and names some: fetch them and store them again. If you know those hosts, `holdfast invitation hosts` has all their files repaired. Bring every host back before you revoke a keeper's key.

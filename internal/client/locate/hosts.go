@@ -10,7 +10,9 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/core"
+	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -103,7 +105,7 @@ func (l *hostLocator) tryFirst(ctx context.Context, p *pass) (served bool) {
 // tryAgain goes to the hosts unless the keepers know all that the hosts could tell, or are still naming new locations.
 func (l *hostLocator) tryAgain(ctx context.Context, p *pass, r *roundResult) (served bool) {
 	exhausted := r.heard && (!r.anyNew || p.failedRounds == maxFailedRounds-1) || l.outage.isOn()
-	return exhausted && !r.knowsAll && p.miss == nil && l.try(ctx, p, true)
+	return exhausted && !r.knowsAll && errs.CodeOf(p.miss) != rpc.NotFound && l.try(ctx, p, true)
 }
 
 func (l *hostLocator) hasAsked(cid slot.ContentID) bool {

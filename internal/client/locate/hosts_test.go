@@ -153,13 +153,13 @@ func TestHostsAreAskedOnlyIfTheKeepersMayNotKnowAll(t *testing.T) {
 		cid := s.MustPut(s.Client(Patient), data)
 		stale := s.Location(cid)
 		stale.Sources = stale.Sources[:K-1]
-		for _, said := range []api.Whereabouts{{Never: true}, {Loss: "lost"}, {KnowsAll: true}, {Locations: []api.Location{stale}, KnowsAll: true}} {
+		for _, said := range []api.Whereabouts{{Never: true}, {Loss: "lost", KnowsAll: true}, {KnowsAll: true}, {Locations: []api.Location{stale}, KnowsAll: true}} {
 			s.AnswerWith(func(int, bool) api.Whereabouts { return said })
 			if err := s.reader().Get(t.Context(), cid, io.Discard); err == nil || s.questions.Load() > 0 {
 				t.Fatalf("%+v: %d questions, and %v", said, s.questions.Load(), err)
 			}
 		}
-		for _, said := range []api.Whereabouts{{}, {Incomplete: true}, At(stale)} {
+		for _, said := range []api.Whereabouts{{}, {Loss: "lost"}, {Incomplete: true}, At(stale)} {
 			s.AnswerWith(func(int, bool) api.Whereabouts { return said })
 			wantFileWithin(t, time.Second, s.reader(), cid, data)
 		}

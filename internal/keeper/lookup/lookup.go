@@ -63,7 +63,7 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 		}
 		locations += len(found[i])
 	}
-	knowsAll := req.Fresh && judged().KnowsAll
+	knowsAll := req.Fresh && judged().KnowsAll && !(missed && s.mayLackForgottenFiles())
 	onHosts := s.askHosts(ctx, v, doubtful)
 	for i := range reply {
 		reply[i].Incomplete, reply[i].KnowsAll = v.Phase != view.Complete, knowsAll
@@ -77,6 +77,16 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 		reply[i].Locations = withClaims(reply[i].Locations, onHosts[req.CIDs[i]])
 	}
 	return reply, nil
+}
+
+// mayLackForgottenFiles reports whether the catalog was lost, and a host has since shown more unlisted files than it has room for.
+// A reader finds the rest only by asking the hosts.
+func (s *Service) mayLackForgottenFiles() bool {
+	if !s.Catalog.Generation().WasLost() {
+		return false
+	}
+	_, cut := s.Catalog.UnlistedGroups()
+	return cut > 0
 }
 
 // judgeMiss must be called before a search. The function that it returns says, after
