@@ -35,6 +35,15 @@ func (s *Spell) Heard(d settings.Deadline, last, now time.Time) {
 // Silent reports whether the host has yet to answer after the last of the silences.
 func (s Spell) Silent() bool { return s.SinceMS != 0 && s.BackMS == 0 }
 
+// Backdate returns the date for the loss of a host that this keeper has found silent since a time. Earlier keepers may
+// have found it silent for longer, and status has said so, so a verdict must not make the loss younger.
+func (s Spell) Backdate(sinceMS int64) int64 {
+	if s.Silent() {
+		return min(sinceMS, s.SinceMS)
+	}
+	return sinceMS
+}
+
 // Unsaved reports whether the spell is worth writing over a saved one. A single silence that was noticed only at its end
 // is not: a keeper that has been paused finds one for each of its hosts.
 func (s Spell) Unsaved(saved Spell) bool {

@@ -70,7 +70,7 @@ func (s *Service) timeSilences(v *view.View) {
 		}
 		timing.timers[key] = timer
 		if timer.PastGrace(s.Deadline, now) && s.confirmedSilent(h) {
-			s.setStanding(h.Record, api.Gone, h.Status.SilentMS)
+			s.setStanding(h.Record, api.Gone, h.Status.Spell.Backdate(h.Status.SilentMS))
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 			if !w.history.Silent(now) {
 				since = w.dateMS(now.Real - s.Deadline.Grace())
 			}
-			s.declareGone(record, min(since, w.dateMS(w.history.DownSince())), s.absenceOf(h))
+			s.declareGone(record, h.status.Spell.Backdate(min(since, w.dateMS(w.history.DownSince()))), s.absenceOf(h))
 		} else if v := s.View(); record.KeeperRested && !v.CanWork(v.Self) && w.leavesUnproved(now) {
 			// This keeper rests, and may be unable to challenge it. With so long a doubt it is not passed here again.
 			w.history.SetDoubt(max(w.history.DoubtAge(), s.Deadline.LongDoubt()))
