@@ -1,6 +1,6 @@
-# B175: a keeper's wrong clock hid the age of a loss, so `status` did not warn
+# B175: if the keepers' clocks are put back while all are down, `status` gives a loss too small an age, though it warns
 
-Status: fixed.
+Status: partly fixed. Effect: misleading.
 
 ## How it showed
 The documents say that no clock need be right (P74), and that `status` warns of an old loss whatever the cause (P47). With real processes at 6f841ff, a keeper's clock was an hour ahead
@@ -43,3 +43,10 @@ A model that wrote none of the fix read `KnownFor`, and ran nothing with a wrong
 The author of the saved times restarted a lone keeper on real processes, with its clock put back by 45 s. A loss of 56 s showed as 54 s old, with the warning. Without the saved times it showed as 11 s old, with none.
 
 Another model ran three keepers with right clocks, one of them of the previous release. A loss kept its age through a spoiled file of ages and a restart of all three, and a later loss began at zero.
+
+## What is left
+`oldest_loss_seconds` is still short after [time with no keeper](#time-with-no-keeper). Keepers alone cannot know better, but hosts that ran throughout have timed their absence. To ask them has not been tried.
+Expected failure: `TestALossKeepsItsAgeIfAClockIsPutBackWithNoKeeper` in `keeper/tests/status`.
+
+## Known issue
+Alert on the warnings of `status`, and not on that figure alone.

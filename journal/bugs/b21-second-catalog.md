@@ -1,6 +1,6 @@
 # B21: if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files
 
-Status: limit.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 Two members of three were down, and the admin went to one member; or the lone member was down, and the admin went to three. Those that had
@@ -26,7 +26,7 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
 - The old keepers go by answers that are up to four beats old, so the new ones wait for seven beats more.
 - Restored or replaced keepers deny no file, since [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md).
 
-## Why the rest cannot be fixed
+## Why keepers cannot fix the rest
 The admin may run `end-wait` at the new keepers while the old ones run with a quorum of their witnesses. And new keepers that have an empty catalog, and that
 meet no host of the old ones in their first scan, know of no rival, so they take stores. A client that reaches only the old keepers is then told `not_found` of the new files.
 
@@ -68,3 +68,5 @@ The guard against this has a price: after a lost catalog, stores are refused whi
 ## The argument, checked
 A model that wrote none of it tried to break it, by reading. It holds where the admin runs `end-wait`. It fails for new keepers that meet only new hosts, since they could wait for that word too. They now do, if the members have changed ([B2050](b2050-new-keepers-that-meet-only-new-hosts.md)).
 An empty copy of the same members cannot, or no new network would store before `end-wait`, as P28 says that it does.
+
+A later model found that the argument leaves out the client that stored the new file, which could remember that it has seen the other catalog. That is the untried fix of [B55](b55-the-admins-word.md), so this is an open bug, and no limit.

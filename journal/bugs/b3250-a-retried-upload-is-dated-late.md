@@ -1,6 +1,8 @@
-# B3250: an S3 upload that is tried again is dated from the retry, so a sync can miss a rewrite
+# B3250: an S3 sync can miss a file that is rewritten just as its upload begins
 
-Status: fixed.
+Status: limit.
+
+The case that first showed, a retry that was dated late, is fixed. What is left lies in the client, and has a checked argument below.
 
 ## How it showed
 `aws s3 sync` began to upload a file of 3 MB. The file was replaced by one of the same size, and two seconds later the front was killed and started again.

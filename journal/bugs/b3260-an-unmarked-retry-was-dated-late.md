@@ -1,6 +1,6 @@
-# B3260: Debian's aws-cli does not mark its retries, so its sync still missed a rewrite
+# B3260: with an old aws-cli, a sync can keep the old bytes of a file that is rewritten while its upload is retried
 
-Status: fixed.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 A model that had not written [B3250](b3250-a-retried-upload-is-dated-late.md)'s fix ran its case with aws-cli 2.9.19, which is Debian 12's. A file of 3 MB was replaced while the hosts were paused.
@@ -27,6 +27,12 @@ A sparse file of up to 2.5 MiB, and four small reads and writes of it for each s
 ## What is left
 The first attempt's date is not known if it never arrived or went to another machine, if its body had no digest, if the front's machine lost power, or if the answer was lost on its way.
 Nor is it if another PUT took its row of the 65,536, which anyone who floods the front can bring about. The retry is then dated as Amazon dates one.
+The first four are [B3250](b3250-a-retried-upload-is-dated-late.md)'s limit. The last is not: a PUT takes its row before its signature is checked, so it needs no key. No fix has been tried.
 
 ## Tests
 `TestARetryThatIsNotMarkedHasItsFirstAttemptsDate` in `s3/cmd/holdfast-s3`.
+
+Expected failure: `TestAPutThatIsRefusedDoesNotTakeTheDateOfAnUnansweredOne` in `s3/internal/front`.
+
+## Known issue
+Use an aws-cli that marks its retries, such as 1.45, and do not rewrite files while they are being synced.

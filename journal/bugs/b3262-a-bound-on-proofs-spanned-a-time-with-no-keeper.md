@@ -1,6 +1,6 @@
-# B3262: after a time with no keeper and a clock that was put back, `proved_after` was too late
+# B3262: if the keepers' clocks are put back while all are down, `stat` can say `held` of slots that have long had no proof
 
-Status: fixed.
+Status: partly fixed. Effect: misleading.
 
 ## How it showed
 A model that had not written [B2133](b2133-another-keepers-clock-dated-proofs.md)'s fix ran three keepers of the build that `check/wrong-clocks` makes. It killed them and one host, and started the keepers 30 s later.
@@ -32,3 +32,8 @@ The first script's logs cannot show that its six dates were these. It is not men
 
 ## Tests
 `TestStatBoundsNoProofTooLateAfterAClockIsPutBackWithNoKeeper` in `keeper/tests/reads`. `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted` asked for a bound after a restart, and now asks for none.
+
+Expected failure, for the state that still goes by the saved date: `TestASlotWithNoProofForHoursIsNotHeldIfAClockIsPutBackWithNoKeeper` in `keeper/tests/status`.
+
+## Known issue
+It lasts for a proof period after the keepers start. Such a slot shows no last proof, and `holdfast verify` checks it at once.

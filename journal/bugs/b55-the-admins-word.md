@@ -1,6 +1,6 @@
 # B55: if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found`
 
-Status: limit.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 Cases 1 to 3 were foreseen by models that read the code at f0f747d.
@@ -28,7 +28,7 @@ P16 and P17 cannot both hold after a loss, and P16 wins: [only a catalog that wa
 For case 2, a store is acknowledged only once [witnesses](../witnesses-of-each-write.md) have saved a mark of it. So it is no longer enough that the hosts were off since the backup, or that the backup is seconds old
 (`TestNothingIsAcknowledgedWithoutTheWitnesses`, `TestWitnessesShowThatADiskLacksOnlyTheLastWrite`).
 
-## Why the rest cannot be fixed
+## Why keepers cannot fix the rest
 The witnesses' disks may go back together with the keepers', while every host that knows better is away.
 No running machine then differs from one in a healthy network after a restart, so any rule that ever says `not_found` after a restart says it here.
 To want the admin's word at each start would only move the mistake: an admin who has left out `--restored` gives the word as at any restart.
@@ -56,9 +56,12 @@ A model that tested recovery, and wrote none of this, reran B20's three cases of
 With 24,000 small files, a removed keeper and a lost catalog, none of 200 files drawn after the word was denied. But after the word a file could stay denied though its hosts came back, if a keeper's key
 had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purge` that is run at once after `end-wait` may still ask for the word, and passes when it is run again a few seconds later.
 
-## What to do
+## Known issue
 If the keepers and their witnesses are all restored from backups without `--restored`, while every host that knows of anything later is off, a newer file is `not_found`, and a name has an old version, until one of those hosts is back.
 Nothing is deleted. Always start restored keepers with `--restored`.
 
 ## The argument, checked
 A model that wrote none of it tried to break it, by reading. It holds. The only difference left is the time, which a long power cut would explain as well, and no clock need be right (P74).
+
+A later model found that it holds only for a reader that knows nothing. The client that stored the file is a running machine that differs. It could save the catalog's mark with each commit and head,
+and take a denial from a keeper that lacks that mark for `unavailable`. A stolen key's false mark must then not block it for good. That has not been tried, so this is an open bug, and no limit.
