@@ -5,13 +5,14 @@ Status: open. Effect: repair. Not reproduced.
 ## How it showed
 In `drill storm --outages home`, one host passes its proofs and sends its readers next to nothing. In about half of the runs the oldest loss passed the drill's bar, at 1.64, 1.83 and 2.13 deadlines (P4).
 Each was of that host's seats. [The runs](../standbys.md) had no entry here, until a model that reviewed the journal pointed that out. No file was lost.
+With `--sim` at 5cc89b1e, seeds 3530202 and 3530205 gave 1.54 and 1.93 in the hour after that host began. The first had no outage in that hour.
 
 ## Cause
 It has not been traced. To find such a host takes two failed test reads, a grace apart, and its shelves then move over links that other repairs have filled.
 
 ## What was tried
 On fake time, one of eight hosts on fast links trickled the reads of ten files, with readers, with none, and just after two other hosts had stopped. Its seats had moved after 12 to 19 minutes, in six runs of six.
-So it seems to need full links. The drill's case takes over ten minutes and shows it only in some runs, so it cannot be an expected failure.
+So it seems to need slow links, or the drill's short deadline. The drill takes over ten minutes to get there, which is too long for an expected failure, and no smaller case has reproduced it.
 
 ## Known issue
 A file stays readable while at most n−k of its hosts fail their readers. If `status` names such a host, the admin can revoke it.

@@ -49,7 +49,7 @@ func (s *Staged) Add(ctx context.Context, changes map[string]Edit) error {
 // rebase returns the head, with the changes. It first takes in what other writers have changed.
 func (s *Staged) rebase(ctx context.Context, head *Version) (*Version, error) {
 	if head.Ref != s.base.Ref {
-		rows, err := head.Record.ChangesSince(s.name.names.Nodes(ctx), s.base.Record)
+		rows, err := head.Record.Diff(s.name.names.Nodes(ctx), s.base.Record)
 		if err != nil {
 			return nil, fmt.Errorf("%w, and what it changed cannot be read: %w", ErrConflict, err)
 		}

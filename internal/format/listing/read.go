@@ -70,37 +70,3 @@ func (w walk) emit(rows []Row) bool {
 	}
 	return true
 }
-
-// ChangesSince returns the sorted rows that would make r out of an older listing. It reads all of both, and fails at any gap.
-func (r Record) ChangesSince(src Source, older Record) ([]Row, error) {
-	var written, deleted []Row
-	err := r.eachBeside(src, older, func(now, before Row, existed bool) {
-		if !existed || !now.equal(before) {
-			written = append(written, now)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	err = older.eachBeside(src, r, func(before, _ Row, remains bool) {
-		if !remains {
-			deleted = append(deleted, Row{Key: before.Key, Deleted: true})
-		}
-	})
-	return overlay(written, deleted), err
-}
-
-// eachBeside visits each of r's rows together with another listing's row of the same key.
-func (r Record) eachBeside(src Source, other Record, visit func(ours, theirs Row, found bool)) error {
-	for ours, err := range r.Rows(src, Range{}) {
-		if err != nil {
-			return err
-		}
-		theirs, found, err := other.Find(src, ours.Key)
-		if err != nil {
-			return err
-		}
-		visit(ours, theirs, found)
-	}
-	return nil
-}
