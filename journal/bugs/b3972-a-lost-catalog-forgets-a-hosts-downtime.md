@@ -10,5 +10,8 @@ Two seeds of the simulator broke `repaired` (P4). The files stayed readable.
 ## Cause
 From the traces. A host's downtime is kept only in the catalog, and takes about a quarter of an hour to add up. So that is paid twice, and the deadline has no room for any other delay.
 
+## What was tried
+On fake time, with no other fault, a mostly-down host was replaced within 15 minutes. With the catalog lost after ten, that took up to 30, which is just within the deadline.
+
 ## Known issue
 After a lost or restored catalog, the slots of a host that answers only now and then can be repaired late. It can be read from whenever it is up.

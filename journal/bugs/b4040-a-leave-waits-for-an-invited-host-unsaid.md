@@ -1,14 +1,17 @@
 # B4040: `host leave` asks for more hosts when only an invited one would do, and the admin is not told
 
-Status: open. Effect: requests. Not reproduced.
+Status: open. Effect: requests.
 
 ## How it showed
 In [a newcomer's week](../a-newcomers-week.md), with 2 of 6. An invited host left while five other invited hosts and two guests were good. Its last shelf was of a group that had all five.
 It said `too few other hosts are there to take its shelves. Keep it running until more join`. A third guest changed nothing in a minute. A sixth invited host ended the leave in five seconds.
-Meanwhile `status` showed 0 shelves moving, and no warning of the leave. This was seen once, and no test shows it.
+Meanwhile `status` showed 0 shelves moving, and no warning of the leave.
 
 ## Cause
 `lacksSuccessors` in `keeper/report` gives one answer for too few hosts and for too few invited ones. Only the leaving host's account has it.
+
+## Tests
+Expected failure: `TestStatusWarnsOfALeaveThatWaitsForAnInvitedHost` in `internal/keeper/tests/status`.
 
 ## Known issue
 In a small network a leave can wait until the admin invites another host. No slot is lost while the host runs.

@@ -6,7 +6,7 @@ Status: open. Effect: repair.
 Models that tested the core on real processes, and read the simulator's seeds, found four cases in which a seat is given or taken against a rule. None lost a file.
 1. At 2 of 4, a host returned with an old shelf after two other holders had died. The shelf went to the trash while `stat` showed two slots held (P517), in three runs of three.
 2. A standby was passed over 4 times in 34, so its shelf was rebuilt for nothing (P341).
-3. A host whose ban waits can be drawn to take an honest stand-in's good shelf (seed 375).
+3. A host whose ban waits can be drawn to take an honest stand-in's good shelf (seed 375). That is [B3978](b3978-liars-whose-bans-wait-keep-seats-moving.md).
 4. If sides are signed with exactly k seats each, one side can have k−1 between two moves (P93).
 
 ## Cause

@@ -1,0 +1,38 @@
+package status_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// The group has every invited host. Guests are free, but may not take the first seat.
+func TestStatusWarnsOfALeaveThatWaitsForAnInvitedHost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := rig.StartClosedSwarmOf(t, 4, 4)
+		f := s.Put(rig.OwnGroup)
+		s.AddGuest()
+		s.AddGuest()
+		time.Sleep(2 * s.Deadline.Grace())
+		leaver := s.AwaitWhole(f)[0]
+		leaver.Stop()
+		leaver.Leaving = true
+		s.Start(leaver)
+		time.Sleep(2 * time.Duration(s.Deadline))
+		account, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, leaver.Self), s.Keeper.Peer(), api.AccountRequest{})
+		if s.Must(err); account.Seats == 0 {
+			t.Fatal("the host has left")
+		}
+		var unsaid error
+		if !rig.Warns(s.AnyStatus(), "leav") {
+			unsaid = errors.New("the host still has its seat, and no warning says that it is leaving")
+		}
+		knownbug.Shows(t, "B4040", unsaid)
+	})
+}
