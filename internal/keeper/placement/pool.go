@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -59,6 +60,9 @@ func (p *Pool) Only(ok func(Host) bool) *Pool {
 	}
 	return NewPool(hosts)
 }
+
+// All yields the pool's hosts.
+func (p *Pool) All() iter.Seq[Host] { return slices.Values(p.hosts) }
 
 // Len returns the number of hosts in the pool.
 func (p *Pool) Len() int { return len(p.hosts) }

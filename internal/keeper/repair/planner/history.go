@@ -25,6 +25,9 @@ type history struct {
 	retryAt      time.Time       // no host is asked before this
 	retryTriedAt time.Time       // none of triedHosts is asked before this
 
+	missed        miss      // see misses.go
+	extraMissedAt time.Time // when the last search for an extra move failed; zero if it did not
+
 	retryStandbyAt time.Time // nor any standby before this
 	retryWriteAt   time.Time // retryAt, if the holder had proved its whole shelf, and only the keeper's write failed
 }

@@ -2,7 +2,7 @@
 // large loss would take to heal. It does no I/O and reads no clock.
 //
 // [Planner.Queue] sorts the needs. [Planner.Dispatch] makes one round over them (round.go), and searches
-// for a host for each (search.go). [Planner.End] records how a move went, and backs off the host or the
+// for a host for each (search.go), within a budget (misses.go). [Planner.End] records how a move went, and backs off the host or the
 // shelf. clock.go keeps a slow or lying host from holding a repair up, and progress.go keeps that from
 // repeating honest work. speed.go measures rebuilds. lastsources.go shares out the links of a group that is down to k slots.
 // standin.go says when a repair may break the rules on invitations and on addresses. standby.go gives a seat back to an old holder.
@@ -43,6 +43,8 @@ type Planner struct {
 	storm       bool // as of the last call of Queue
 	lostMoves   int  // first moves under way of shelves that are not extant
 	elsewhere   LostElsewhere
+	sweeps      sweeps
+	extrasCut   bool // the last round could not afford a search for each extra move
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -161,7 +163,7 @@ func (b *rebuilder) noteStatus(h *Host, firstCall bool, beat time.Duration) {
 // outside tests, or a host could arrange to get the groups that it wants.
 func New(d settings.Deadline, rng *rand.Rand) *Planner {
 	return &Planner{
-		deadline: d, rng: rng,
+		deadline: d, rng: rng, sweeps: sweeps{number: 1},
 		histories: map[group.ShelfID]*history{}, soleReaders: map[group.HostNum]*Move{},
 		strays: strays{beside: map[group.ShelfID]stray{}, of: map[group.ID]map[group.HostNum]stray{}, waiting: map[group.ShelfID]bool{}},
 	}
@@ -197,7 +199,13 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 			rest = append(rest, need)
 			continue
 		}
-		h := r.historyOf(need)
+		h := r.histories[need.Shelf]
+		budget := r.budgetFor(need, h)
+		if budget == nil && len(h.moves) == 0 {
+			h.seen, rest, r.lostWaiting = now, append(rest, need), r.lostWaiting || !need.Extant
+			continue
+		}
+		h = r.historyOf(need)
 		begun := r.begunBy(h)
 		delete(r.inherited, need.Shelf)
 		rec, ok := r.Group(need.Shelf.Group)
@@ -209,22 +217,31 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 		r.tick(h, rec)
 		r.shareTried(h, rec)
 		begun = cmp.Or(begun, r.formerHolder(h, rec))
-		if r.wantsFirst(h) && !r.tryMove(h, rec, begun, false) {
+		if r.wantsFirst(h) && (budget == nil || !r.tryMove(h, rec, begun, false, budget)) {
 			rest, r.lostWaiting = append(rest, need), r.lostWaiting || !need.Extant
 		}
 		if h.owed > 0 && !r.extrasWait(h, rec) {
 			overdue = append(overdue, h)
 		}
 	}
-	r.searched = 0 // or seats that wait for busy hosts would leave no search for the rest
-	// The seats take turns, since there may not be room for all the extra moves that they are owed.
+	r.endSweep(!r.exhausted())
+	r.startExtras(overdue)
+	return r.started, rest
+}
+
+// startExtras starts the extra moves that some seats are owed. The seats take turns, since there may not be room for all.
+// They have a budget of their own, and if that was too small in the last round, those that missed then go last.
+func (r *round) startExtras(overdue []*history) {
+	if r.budgets.fresh = 0; r.extrasCut {
+		slices.SortStableFunc(overdue, func(a, b *history) int { return a.extraMissedAt.Compare(b.extraMissedAt) })
+	}
 	for len(overdue) > 0 {
 		overdue = slices.DeleteFunc(overdue, func(h *history) bool {
 			rec, ok := r.Group(h.need.Shelf.Group)
-			return !ok || h.owed == 0 || !r.mayAddExtra(rec) || !r.tryMove(h, rec, group.Vacant, true)
+			return !ok || h.owed == 0 || !r.mayAddExtra(rec) || !r.tryMove(h, rec, group.Vacant, true, &r.budgets.fresh)
 		})
 	}
-	return r.started, rest
+	r.extrasCut = r.budgets.fresh.spent()
 }
 
 // Release records that a move's host has finished rebuilding, and says that it can take spare more.

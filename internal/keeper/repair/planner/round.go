@@ -9,14 +9,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
 
-// A round ends once its failed searches for an idle host have cost maxSearch, which is a few milliseconds.
-// Otherwise a few idle hosts that suit no group would be tried for each of a storm's million needs. The
-// unit is a look at one host.
-const (
-	maxSearch  = 1 << 18
-	searchCost = 64 // besides the hosts looked at
-)
-
 // round is one pass of a planner over its queue.
 type round struct {
 	*Planner
@@ -26,7 +18,8 @@ type round struct {
 	busy        float64         // and of those that would not, and have one from this planner
 	capacity    int             // how many moves they would take in all
 	candidates  *placement.Pool // the idle hosts, and some others
-	searched    int             // the cost of failed searches; see maxSearch
+	byRoom      []group.HostNum // the pool, the most room first; nil until a shelf has fitted nowhere
+	budgets     budgets         // see misses.go
 	regions     map[string]int  // answering hosts by region; counted only in a storm
 	extras      int             // extra moves that are not late
 	lostWaiting bool            // a shelf that is not extant has found no host
@@ -77,13 +70,15 @@ func (r *round) isIdle(h placement.Host) bool {
 // have most of the weight, so that draws stay cheap as a storm uses the hosts up.
 func (s *search) drawIdle(limits placement.Limits, ok func(placement.Host) bool) (placement.Host, bool) {
 	r := s.round
-	if r.candidates.Weight() > 2*r.idle {
+	if s.fitsNowhere {
+		return placement.Host{}, false
+	} else if r.candidates.Weight() > 2*r.idle {
 		r.candidates = r.candidates.Only(r.isIdle)
 		r.idle = r.candidates.Weight()
 	}
 	h, found := r.candidates.Draw(r.rng, limits, s.seated, func(h placement.Host) bool { return r.isIdle(h) && ok(h) && s.mayAsk(h.Num) })
 	if !found {
-		r.searched += searchCost + r.candidates.Len()
+		s.cost += budget(searchCost + r.candidates.Len())
 	}
 	return h, found
 }
@@ -110,7 +105,7 @@ func (r *round) assign(mv *Move, begun bool) {
 
 // exhausted reports whether the round can draw no more hosts. It can still resume inherited rebuilds.
 func (r *round) exhausted() bool {
-	return r.capacity <= 0 || r.searched > maxSearch || r.MaxOrders > 0 && len(r.started) >= r.MaxOrders
+	return r.capacity <= 0 || r.budgets.fresh.spent() || r.MaxOrders > 0 && len(r.started) >= r.MaxOrders
 }
 
 // begunBy returns the host whose earlier rebuild of a shelf is to be resumed, or Vacant.
@@ -139,9 +134,9 @@ func (r *round) formerHolder(h *history, rec *group.Record) group.HostNum {
 	return group.Vacant
 }
 
-// tryMove starts a move that meets a need, and reports false if the need must wait.
-func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extra bool) bool {
-	mv := r.plan(h, rec, begun, extra)
+// tryMove starts a move that meets a need, and reports false if the need must wait. A miss is charged to a budget.
+func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extra bool, to *budget) bool {
+	mv := r.plan(h, rec, begun, extra, to)
 	if mv == nil {
 		return false
 	}
@@ -166,7 +161,7 @@ func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extr
 
 // plan returns a move that meets a need, or nil if the need must wait. begun
 // is a host that has begun on the shelf by an earlier order, if there is one.
-func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra bool) *Move {
+func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra bool, to *budget) *Move {
 	need := h.need
 	if r.now.Before(h.retryAt) || r.exhausted() && begun == group.Vacant {
 		return nil
@@ -176,8 +171,9 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 		lastSources && r.sourcesAreBusy(h, rec)) {
 		return nil
 	}
-	mv := r.newSearch(h, rec, begun, extra).choose()
-	if mv == nil {
+	s := r.newSearch(h, rec, begun, extra)
+	mv := s.choose()
+	if s.charge(to, mv != nil); mv == nil {
 		return nil
 	}
 	turn := r.turn(need, rec)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -18,6 +19,10 @@ type search struct {
 	others []*Move          // under way in the group
 	seated []placement.Host // in the group's other seats, or on their way to them
 	tier   tier             // that is being searched
+
+	fitsNowhere bool          // no host of the tier has room, so no draw is made
+	awaits      group.HostNum // a busy host that might do; or Vacant
+	cost        budget        // of its failed draws
 }
 
 func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum, extra bool) *search {
@@ -44,8 +49,13 @@ func (s *search) choose() *Move {
 			break
 		}
 		s.tier = tier
+		if s.fitsNowhere = !s.anyHasRoom(); s.fitsNowhere {
+			s.cost += setupCost
+		}
 		if mv := s.chooseInTier(); mv != nil {
 			return mv
+		} else if s.holderMayRepair() {
+			s.noteBusy(s.host(s.need.Holder).Host)
 		}
 	}
 	return nil
@@ -114,6 +124,34 @@ func (s *search) hasRoom(h placement.Host) bool {
 		free -= s.host(h.Num).ForLosses + int64((b.moves+b.released)*max(s.Planners, 1))*s.need.Bytes
 	}
 	return s.maySeat(h.Num) && free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
+}
+
+// anyHasRoom reports whether [search.hasRoom] holds for some host of the pool. Seats that fit nowhere come by the
+// thousand, so after the first the round sorts its hosts, and looks only at those with the bytes.
+func (s *search) anyHasRoom() bool {
+	if s.byRoom == nil {
+		for h := range s.Pool.All() {
+			if s.hasRoom(h) {
+				return true
+			}
+		}
+		s.byRoom = make([]group.HostNum, 0, s.Pool.Len())
+		for h := range s.Pool.All() {
+			s.byRoom = append(s.byRoom, h.Num)
+		}
+		slices.SortFunc(s.byRoom, func(a, b group.HostNum) int { return cmp.Compare(s.Hosts[b].Free, s.Hosts[a].Free) })
+		return false
+	}
+	for looked, num := range s.byRoom {
+		if s.Hosts[num].Free < s.need.Bytes {
+			s.cost += budget(looked)
+			return false
+		} else if s.hasRoom(s.Hosts[num].Host) {
+			return true
+		}
+	}
+	s.cost += budget(len(s.byRoom))
+	return false
 }
 
 // maySeat reports false if a host has a seat in the group, or is mostly down, so that the loss would only
@@ -232,7 +270,23 @@ func (s *search) mayAddNewcomer(limits placement.Limits, fits func(placement.Hos
 	return !s.exists(limits, worthWaiting)
 }
 
+// exists reports whether the pool has a host of some kind, idle or busy. Each kind requires [search.hasRoom].
 func (s *search) exists(limits placement.Limits, kind func(placement.Host) bool) bool {
-	_, ok := s.Pool.Draw(s.rng, limits, s.seated, kind)
+	if s.fitsNowhere {
+		return false
+	}
+	h, ok := s.Pool.Draw(s.rng, limits, s.seated, kind)
+	if ok {
+		s.noteBusy(h)
+	} else {
+		s.cost += budget(s.Pool.Len())
+	}
 	return ok
+}
+
+// noteBusy notes a host that might meet the need, unless it is idle, and so has been passed over for another reason.
+func (s *search) noteBusy(h placement.Host) {
+	if !s.isIdle(h) {
+		s.awaits = h.Num
+	}
 }
