@@ -165,6 +165,9 @@ func (p *plan) rest(relay int, until time.Time) {
 type pace struct {
 	usual  time.Duration // zero if none has yet
 	latest time.Time     // when the last of them to begin did so
+
+	stalls    int // times that stripes have been given up for no clear reason, since one last got through
+	stalledAt time.Time
 }
 
 // mayBeOurs reports whether the client's own link may be what holds a try up: nothing has come of it, nor of any stripe that began later.
@@ -183,6 +186,9 @@ func (p *plan) isLate(now time.Time, t *try, pace pace) bool {
 		if t.mayBeOurs(pace) {
 			toArrive *= ifOurs
 		}
+	}
+	if t.mayBeOurs(pace) && !t.began.Before(pace.stalledAt) { // If the link has slowed, a stripe must get through to show how much.
+		toArrive <<= min(2*pace.stalls, 4)
 	}
 	switch {
 	case t.declined, !t.returned.IsZero() && now.Sub(t.returned) > trip+furthest+slack: // The hosts' reports were sent before the relay's answer.

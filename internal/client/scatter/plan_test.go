@@ -78,7 +78,7 @@ func TestRelaysThatNeverAnswerAreNotTakenForASlowUplink(t *testing.T) {
 						deliver(i, try.stripe)
 					}
 					p.returned(now, try, false)
-					seen = pace{way, try.began}
+					seen = pace{usual: way, latest: try.began}
 				}
 			}
 			_, late, _ := p.settle(now, seen)

@@ -186,7 +186,7 @@ func (r *run) step(now time.Time) {
 	}
 	for _, t := range late {
 		if !t.declined && t.mayBeOurs(pace) {
-			r.uplink.noteStuck(now.Sub(t.began))
+			r.uplink.noteStuck(t.began, now)
 		}
 		r.forget(t, 0)
 	}

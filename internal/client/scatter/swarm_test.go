@@ -3,7 +3,6 @@ package scatter_test
 import (
 	"bytes"
 	"context"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -22,6 +21,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
 )
 
@@ -48,12 +48,12 @@ func run(t *testing.T, shape func(*sim.Config), test func(*swarm)) {
 		code, _ := erasure.NewCode(erasure.ReedSolomon, testK, testN)
 		c := sim.Config{
 			Settings: settings.Network{Code: code, Deadline: settings.DefaultDeadline, ShelfSize: 64 * mib},
-			Keepers:  1, Members: 1, Hosts: testN, Link: 100 * mbit, Log: io.Discard,
+			Keepers:  1, Members: 1, Hosts: testN, Link: 100 * mbit, Log: t.Output(),
 		}
 		if shape != nil {
 			shape(&c)
 		}
-		s := &swarm{Swarm: sim.Start(rand.Uint64(), c), t: t, config: filepath.Join(t.TempDir(), "operator.toml")}
+		s := &swarm{Swarm: sim.Start(simtest.Seed(t), c), t: t, config: filepath.Join(t.TempDir(), "operator.toml")}
 		defer time.Sleep(2 * time.Minute) // for calls that wait on closed sockets
 		defer s.Close()
 		s.setDelay(quarterTrip)

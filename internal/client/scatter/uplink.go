@@ -41,6 +41,8 @@ type uplink struct {
 
 	latest     time.Time // see [pace]
 	latestTook time.Duration
+	stalls     int // see [pace]
+	stalledAt  time.Time
 }
 
 // turn is leave to send one stripe.
@@ -141,27 +143,27 @@ func (u *uplink) arrived(t *turn, took, roundTrip time.Duration) (held bool) {
 func (u *uplink) noteSpread(began time.Time, took time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.addTime(took); began.After(u.latest) {
+	u.times = append(u.times[max(0, len(u.times)+1-samples):], took)
+	u.quick, u.stalls = slices.Sorted(slices.Values(u.times))[len(u.times)/4], 0
+	if began.After(u.latest) {
 		u.latest, u.latestTook = began, took
 	}
 }
 
-// noteStuck records a stripe that was given up while nothing overtook it. The link may have become much slower.
-func (u *uplink) noteStuck(took time.Duration) {
+// noteStuck records a stripe that was given up while nothing overtook it. The link may have become much slower, or the relay may be dead.
+// So its time is no measure of the link, and stripes that were on their way together count as one stall.
+func (u *uplink) noteStuck(began, now time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.addTime(took)
-	u.limit, u.best = max(u.limit/2, fewestUploads), [2]float64{}
-}
-
-func (u *uplink) addTime(took time.Duration) {
-	u.times = append(u.times[max(0, len(u.times)+1-samples):], took)
-	u.quick = slices.Sorted(slices.Values(u.times))[len(u.times)/4]
+	if !began.Before(u.stalledAt) {
+		u.stalls, u.stalledAt = u.stalls+1, now
+		u.limit, u.best = max(u.limit/2, fewestUploads), [2]float64{}
+	}
 }
 
 // pace goes by the latest stripe too, so that it follows a link that is slowing down.
 func (u *uplink) pace() pace {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return pace{max(u.quick, u.latestTook), u.latest}
+	return pace{usual: max(u.quick, u.latestTook), latest: u.latest, stalls: u.stalls, stalledAt: u.stalledAt}
 }

@@ -44,7 +44,7 @@ func Run(t *testing.T, f func(*testing.T)) {
 func RunAlone(t *testing.T, f func(*testing.T)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		network := simnet.New(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		network := simnet.New(rand.New(rand.NewPCG(Seed(t), 0)))
 		networks.Store(t, network)
 		t.Cleanup(func() {
 			// Time stops when the test ends. A dial that is on its way, as for a read that lost its race, needs a round trip to fail.
@@ -54,6 +54,17 @@ func RunAlone(t *testing.T, f func(*testing.T)) {
 		rpctest.UseSockets(t, Sockets(t, Loopback))
 		f(t)
 	})
+}
+
+// Seed returns a fresh seed, and prints it if the test fails.
+func Seed(t testing.TB) uint64 {
+	seed := rand.Uint64()
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("seed:", seed)
+		}
+	})
+	return seed
 }
 
 // RunNamed is [Run] for a subtest.
