@@ -23,6 +23,7 @@ var (
 	format1 = release{"0f04413", "475c85cdf5f717e3b2fc632892feec84ab1141c4c49b8905e4eabce76465610c"}
 	format2 = release{"779d6422", "047c928b085e938cf018e5d806e3466cef6c8a14322980697252bdf13a01d474"}
 	format3 = release{"ba470c3f", "5d59b9b2d612240e23708385d37022c1129b3dd7d4e4c95e4925ea34f7b4194e"}
+	format4 = release{"9bc13c75", "7ae3ab933847f3191687978a9850665c009ebadab2361a9c9f30ffdc0a4ce233"}
 )
 
 // Every archive has the same nodes, at the same addresses.

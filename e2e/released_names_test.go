@@ -19,13 +19,15 @@ type withNames struct {
 	lists     []string
 	resumedAt uint64            // the number that both resumes took
 	others    map[string]string // more versions, and the folders that they were made from
-	sides     []string          // what the admin signs
+	sides     []string          // what the admin signs; nil if the release had sides
 }
 
 var (
 	secondRelease = withNames{format2, []string{"rs.txt", "lanes.json", "lanes-open.txt"}, 1_000_000, nil, []string{"--none"}}
 	thirdRelease  = withNames{format3, []string{"lanes.json", "lanes-open.txt"}, 6_475_507_000_000,
 		map[string]string{bobsName + "@1": "revoked-1", bobsName + "@2": "revoked"}, []string{"default", "university", "library"}}
+	fourthRelease = withNames{format4, []string{"lanes.json", "lanes-open.txt", "running.json"}, 8_090_129_000_000,
+		map[string]string{"mirrored@8090129000001": "mirrored-1", "mirrored@8090129000002": "mirrored"}, nil}
 )
 
 // bobsName has two versions in the third release's archive. Their signer has been revoked.
@@ -46,6 +48,11 @@ func TestANetworkThatTheThirdReleaseStoredGoesOnWorking(t *testing.T) {
 	operator{t, r.admin("bob.toml")}.tryPut(denied, someFiles(42, 1000))
 	r.awaitDone("name", "resume", "--config", r.admin("carol.toml"), "revoked@2")
 	r.awaitRestore("revoked", "--config", r.admin("carol.toml"), "--name", "revoked")
+}
+
+func TestANetworkThatTheFourthReleaseStoredGoesOnWorking(t *testing.T) {
+	t.Parallel()
+	fourthRelease.goOn(t)
 }
 
 // The host runs alone, so the right pages can come only from its .repair file.
@@ -76,7 +83,9 @@ func (a withNames) goOn(t *testing.T) released {
 	for i := 2; i <= releasedHosts; i++ {
 		start(t, "host", r.host(i))
 	}
-	a.signSides(r)
+	if a.sides != nil {
+		a.signSides(r)
+	}
 	r.awaitStoring(releasedKeepers, releasedHosts)
 	r.awaitProofs(a.lists...)
 	r.awaitFiles(a.lists...)
