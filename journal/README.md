@@ -125,6 +125,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A keeper that cannot work gives its share to the others](a-keeper-gives-up-its-work.md) | A full disk or constant restarts no longer stop a keeper's share of the repairs. |
 | [A keeper that falls behind queues its challenges, and reports the lag](a-keeper-that-falls-behind.md) | It refuses stores, and does not blame hosts for its own delay. |
 | [When all keepers are cut off from most hosts](when-all-keepers-are-cut-off.md) | Hosts must confirm a large loss. |
+| [No need waits for one that cannot be met](no-need-waits-for-one-that-cannot-be-met.md) | Seats that no host can take are searched from a budget of their own. |
 | [A failed rebuild backs off the host, and not the shelf](whose-failure-a-move-is.md) | False claims to be rebuilding, and slow sources. |
 | [Bounding how long lying rebuilders can delay a repair](a-turn-for-each-shelf.md) | The number of hosts that are tried doubles as time passes. |
 | [A file that cannot be rebuilt must not delay the rest of its shelf](a-hole-and-its-neighbours.md) | The rebuilder leaves a hole and goes on. |
