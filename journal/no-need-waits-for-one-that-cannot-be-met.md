@@ -32,6 +32,9 @@ Rounds of the real planner until all of the other shelves have a host, with ever
 | 1,000 | 100 | 5,000 | 3 | not in 4 | 4 |
 | 40,000 | 5,000 | 5,000 | 1 | not in 7 | 7 |
 
+`drill model --targets-storm --hard-disks --seed 77`, with no such seats, healed in 0.79 of the deadline before and 0.78 after. The whole model took 47 s of processor before and 73 s after, in one run each on a busy machine.
+That is probably the two further budgets, which a storm's last idle hosts use up in most rounds. It was not profiled.
+
 ## What is left
 - A seat that is passed over is not looked at, so its clock takes no step until its turn in the sweep.
 - Seats that fit nowhere still count in the backlog that marks a storm.
