@@ -6,20 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
-	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
-)
-
-const (
-	// hostsAsked is how many of the folder's hosts are asked for the newest set.
-	hostsAsked = 16
-	// hostsWait is how much longer they have once a keeper has answered. Some have usually left for good.
-	hostsWait = 500 * time.Millisecond
 )
 
 // errOwnWay is why a folder cannot take a set that may have been signed without knowledge of its own.
@@ -37,7 +27,7 @@ type foreignSet struct {
 // Most of that set's members must answer with it, or there could be a newer one yet, and it must undo nothing that this copy
 // has done. Otherwise the folder stays as it is, and [Network.CheckCurrent] says why.
 func (n *Network) CatchUp(ctx context.Context) (taken bool) {
-	s := survey{n: n, newest: identity.NewTrust(n.self.Network()), welcomes: map[identity.ID]api.Welcome{}}
+	s := n.newSurvey()
 	if s.askKeepersAndHosts(ctx); !n.isForeign(s.newest) {
 		return false
 	}
@@ -53,92 +43,6 @@ func (n *Network) CatchUp(ctx context.Context) (taken bool) {
 
 // SaveCaughtUp writes the set that [Network.CatchUp] has taken into the folder's files. The caller must have locked the folder.
 func (n *Network) SaveCaughtUp() error { return n.rewrite(n.record) }
-
-// survey is what keepers and hosts have said of the set.
-type survey struct {
-	n      *Network
-	newest *identity.Trust
-
-	mu       sync.Mutex
-	welcomes map[identity.ID]api.Welcome // by keeper
-}
-
-func (s *survey) askKeepersAndHosts(ctx context.Context) {
-	forHosts, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var hosts sync.WaitGroup
-	hosts.Go(func() {
-		seeds := s.n.record.Seeds
-		s.n.callEach(forHosts, helloTimeout, seeds[:min(len(seeds), hostsAsked)], func(ctx context.Context, c *rpc.Client, host rpc.Peer) error {
-			welcome, err := api.ShowKeepers.Do(ctx, c, host, rpc.None{})
-			if err == nil {
-				err = adopt(s.newest, welcome)
-			}
-			return err
-		})
-	})
-	if s.greet(ctx, s.n.Invitation().Keepers); len(s.welcomes) > 0 {
-		defer time.AfterFunc(hostsWait, cancel).Stop()
-	}
-	hosts.Wait()
-}
-
-func (s *survey) greet(ctx context.Context, keepers []rpc.Peer) {
-	s.n.callEach(ctx, helloTimeout, keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
-		welcome, err := api.Hello.Do(ctx, c, keeper, rpc.None{})
-		if err != nil {
-			return err
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.welcomes[keeper.ID] = welcome
-		return adopt(s.newest, welcome)
-	})
-}
-
-// askMembers fails unless most members of the newest set answer with it. One of them may lead to a newer set.
-func (s *survey) askMembers(ctx context.Context) error {
-	for asked := identity.SignedSet(nil); !asked.Equal(s.newest.SignedSet()); {
-		asked = s.newest.SignedSet()
-		var members []rpc.Peer
-		for _, id := range s.members() {
-			if addr := s.addrOf(id); addr != "" && !s.obeys(id) {
-				members = append(members, rpc.Peer{ID: id, Addr: addr})
-			}
-		}
-		s.greet(ctx, members)
-	}
-	if all, agree := len(s.members()), len(slices.DeleteFunc(s.members(), func(id identity.ID) bool { return !s.obeys(id) })); agree <= all/2 {
-		return fmt.Errorf("only %d of its %d members confirm it", agree, all)
-	}
-	return nil
-}
-
-func (s *survey) members() []identity.ID {
-	set := s.newest.Set()
-	return slices.Clone(set.Keepers[:set.Members])
-}
-
-func (s *survey) obeys(keeper identity.ID) bool {
-	return s.welcomes[keeper].Set.Equal(s.newest.SignedSet())
-}
-
-// addrOf returns a keeper's address, if any is known. A set has only those of present and former members, so for
-// other keepers that are new to the folder it takes the word of a keeper of the set, and that of members first.
-func (s *survey) addrOf(id identity.ID) string {
-	set := s.newest.Set()
-	if i := slices.Index(set.Keepers, id); i < len(set.Addrs) {
-		return set.Addrs[i]
-	}
-	known := s.n.Invitation().Keepers
-	for _, keeper := range set.Keepers {
-		known = slices.Concat(known, s.welcomes[keeper].Keepers, s.welcomes[keeper].Resting)
-	}
-	if i := slices.IndexFunc(known, func(p rpc.Peer) bool { return p.ID == id }); i >= 0 {
-		return known[i].Addr
-	}
-	return ""
-}
 
 // take makes the record describe the newest set, unless it fails.
 func (n *Network) take(newest *identity.Trust, addrOf func(identity.ID) string) error {

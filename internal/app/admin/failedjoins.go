@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -15,20 +14,14 @@ import (
 // FailedJoins returns the hosts that have tried to join within a day and are still outside, the latest first.
 // Each keeper knows only of its own callers. If some do not answer, it returns the others' beside an error.
 func (n *Network) FailedJoins(ctx context.Context) ([]api.FailedJoin, error) {
-	client := rpc.NewClient(n.self, rpc.ClientOptions{})
-	defer client.Close()
 	keepers := n.Invitation().Keepers
-	lists, errs := make([][]api.FailedJoin, len(keepers)), make([]error, len(keepers))
-	var calls sync.WaitGroup
-	for i, keeper := range keepers {
-		calls.Go(func() {
-			var err error
-			if lists[i], err = api.ListFailedJoins.Do(ctx, client, keeper, rpc.None{}); err != nil {
-				errs[i] = fmt.Errorf("%w: %v", rpc.Errorf(rpc.Unavailable, "the list lacks the callers of keeper %s", keeper.Addr), err)
-			}
-		})
-	}
-	calls.Wait()
+	lists := make([][]api.FailedJoin, len(keepers))
+	errs := n.askEach(ctx, keepers, 1, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) (err error) {
+		if lists[slices.Index(keepers, keeper)], err = api.ListFailedJoins.Do(ctx, c, keeper, rpc.None{}); err != nil {
+			return fmt.Errorf("%w: %v", rpc.Errorf(rpc.Unavailable, "the list lacks the callers of keeper %s", keeper.Addr), err)
+		}
+		return nil
+	})
 
 	var merged []api.FailedJoin
 	position := map[identity.ID]int{}

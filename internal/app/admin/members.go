@@ -5,13 +5,11 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
-	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // FindKeeper returns the index of the keeper with a folder name, address or ID.
@@ -36,26 +34,15 @@ func (n *Network) CheckHandedOver(ctx context.Context, i int) error {
 	needed := func(f formerMembers) bool {
 		return slices.Contains(f.Keepers, k.Peer) && len(f.Keepers)-1 <= f.Count/2
 	}
-	if !slices.ContainsFunc(n.record.Former, needed) || anyAnswers(ctx, n, api.Status, n.Invitation().Keepers...) || !n.isRunning(ctx, k.Peer) {
+	if !slices.ContainsFunc(n.record.Former, needed) || anyAnswers(ctx, n, api.Status, n.Invitation().Keepers...) || !anyAnswers(ctx, n, api.Hello, k.Peer) {
 		return ctx.Err()
 	}
 	return rpc.Errorf(rpc.Unavailable, "the members have changed, and have no quorum yet, so %s may have the only copy of the catalog's last writes. "+
 		"Nothing has changed: first start the old and new members, or stop this keeper to do without those writes", k.folder())
 }
 
-// isRunning asks for a few seconds, since a keeper starts again by itself when the members change.
-func (n *Network) isRunning(ctx context.Context, keeper rpc.Peer) bool {
-	const restart = 5 * time.Second
-	for began := time.Now(); !anyAnswers(ctx, n, api.Hello, keeper); {
-		if time.Since(began) > restart || !pause.For(ctx, restart/25) {
-			return false
-		}
-	}
-	return true
-}
-
 func anyAnswers[Reply any](ctx context.Context, n *Network, call rpc.Call[rpc.None, Reply], keepers ...rpc.Peer) bool {
-	return slices.Contains(n.callEach(ctx, slowHelloTimeout, keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
+	return slices.Contains(n.askEach(ctx, keepers, 1, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
 		_, err := call.Do(ctx, c, keeper, rpc.None{})
 		return err
 	}), nil)

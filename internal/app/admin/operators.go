@@ -72,13 +72,13 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	}
 	err := n.retryOrder(ctx, "the keys may not be revoked yet", func(keepers *api.Keepers) error {
 		// Another copy of the folder may have added a keeper.
-		newest, answered := n.awaitSet(ctx)
-		if !answered {
+		s := n.askForSet(ctx, 1)
+		if !s.hasSet() {
 			return api.ErrNoKeeper
-		} else if err := checkNoKeepers(ids, newest.Set()); err != nil && n.isForeign(newest) {
+		} else if err := checkNoKeepers(ids, s.newest.Set()); err != nil && n.isForeign(s.newest) {
 			return err
 		}
-		for _, id := range n.possibleKeepers(ctx, keepers, ids, n.isForeign(newest)) {
+		for _, id := range n.possibleKeepers(ctx, keepers, ids, n.isForeign(s.newest)) {
 			if _, err := api.Ask(ctx, keepers, api.CheckRevocable, id); err != nil {
 				return err
 			}

@@ -65,6 +65,7 @@ func (n *Network) Purge(ctx context.Context) (items []api.Purge, errs []error, _
 		return nil, nil, err
 	}
 	items = saved.Purges
+	anyAnswers(ctx, n, api.Hello, n.Invitation().Keepers...) // Each order is sent once, and all would fail while the keepers restart.
 	client := rpc.NewClient(n.self, rpc.ClientOptions{})
 	defer client.Close()
 	keepers, errs := api.NewKeepers(client, n.Invitation().Keepers), make([]error, len(items))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -16,16 +15,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-const (
-	// helloTimeout is how long a keeper has to say which set it obeys.
-	helloTimeout = 3 * time.Second
-	// slowHelloTimeout is how long they have when it matters that one answers, and none has.
-	slowHelloTimeout = 20 * time.Second
-	// announceTimeout is longer than a keeper waits for its hosts to save a set.
-	announceTimeout = 20 * time.Second
-	// retryInterval is the pause before an order that no keeper took is sent again.
-	retryInterval = 250 * time.Millisecond
-)
+// announceTimeout is longer than a keeper waits for its hosts to save a set.
+const announceTimeout = 20 * time.Second
 
 // ErrNotAnnounced matches a failure to get the newest set to the swarm.
 var ErrNotAnnounced = &rpc.Error{Code: rpc.Unavailable, Message: "the swarm has not confirmed the new set", Cause: "not_announced"}
@@ -105,13 +96,13 @@ func (n *Network) describeSet() identity.Set {
 // signed. The next set from this copy would undo that one's change, and could
 // bring back a keeper that it removed. Keepers that do not answer are no error.
 func (n *Network) CheckCurrent(ctx context.Context) error {
-	return n.checkOwn(n.askForSet(ctx, helloTimeout))
+	return n.checkOwn(n.askForSet(ctx, 0).newest)
 }
 
 // ConfirmCurrent is [Network.CheckCurrent], but it also fails if no keeper answers.
 func (n *Network) ConfirmCurrent(ctx context.Context) error {
-	if newest, answered := n.awaitSet(ctx); answered {
-		return n.checkOwn(newest)
+	if s := n.askForSet(ctx, 1); s.hasSet() {
+		return n.checkOwn(s.newest)
 	}
 	return rpc.Errorf(rpc.Unavailable, "no keeper answers, so nothing shows that %s is the newest copy of the network's folder, and an older one could bring "+
 		"a removed keeper back. Nothing has changed: start a keeper, or give --offline if you are sure of this copy", n.dir)
@@ -119,8 +110,8 @@ func (n *Network) ConfirmCurrent(ctx context.Context) error {
 
 // RequireCurrent is [Network.ConfirmCurrent] for a command that can do nothing without the keepers.
 func (n *Network) RequireCurrent(ctx context.Context) error {
-	if newest, answered := n.awaitSet(ctx); answered {
-		return n.checkOwn(newest)
+	if s := n.askForSet(ctx, 1); s.hasSet() {
+		return n.checkOwn(s.newest)
 	}
 	return api.ErrNoKeeper
 }
@@ -142,41 +133,10 @@ func (n *Network) isForeign(newest *identity.Trust) bool {
 		newest.Set().Number > n.record.Overruled && !slices.ContainsFunc(n.record.Sets, newest.SignedSet().Equal)
 }
 
-// awaitSet is [Network.askForSet] for a caller that cannot go on unless some keeper answers.
-func (n *Network) awaitSet(ctx context.Context) (_ *identity.Trust, answered bool) {
-	for _, timeout := range []time.Duration{helloTimeout, slowHelloTimeout} {
-		if newest := n.askForSet(ctx, timeout); newest.Set().Number > 0 {
-			return newest, true
-		}
-	}
-	return nil, false
-}
-
-// askForSet returns a trust that holds the newest set of the keepers that answer, if any do, or the one that [Network.CatchUp] could not take.
-func (n *Network) askForSet(ctx context.Context, timeout time.Duration) *identity.Trust {
-	newest := identity.NewTrust(n.self.Network())
-	n.callEach(ctx, timeout, n.Invitation().Keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
-		welcome, err := api.Hello.Do(ctx, c, keeper, rpc.None{})
-		if err == nil {
-			err = adopt(newest, welcome)
-		}
-		return err
-	})
-	if f := n.foreign; f != nil && n.isForeign(f.newest) { // Perhaps only hosts have shown it.
-		_ = adopt(newest, api.Welcome{Set: f.newest.SignedSet(), Overruled: f.newest.Overruled()})
-	}
-	return newest
-}
-
-func adopt(trust *identity.Trust, welcome api.Welcome) error {
-	_, err := trust.Adopt(append([]identity.SignedSet{welcome.Set}, welcome.Overruled...)...)
-	return err
-}
-
 // Overrule signs this folder's keepers and settings again, under a higher number
 // than any that the keepers know of. The network stays closed if the other copy closed it, keeps that one's sides, with its code if they need it, and what that revoked stays revoked.
 func (n *Network) Overrule(ctx context.Context) error {
-	newest := n.askForSet(ctx, helloTimeout)
+	newest := n.askForSet(ctx, 1).newest
 	if !n.isForeign(newest) {
 		return nil
 	}
@@ -207,7 +167,7 @@ func (n *Network) Announce(ctx context.Context) error {
 	for _, r := range n.pendingRemovals() {
 		removed = append(removed, r.Keeper.Peer)
 	}
-	n.announceTo(ctx, helloTimeout, removed)
+	n.announceTo(ctx, othersTimeout, removed)
 	for {
 		err := n.AnnounceOnce(ctx)
 		if !errors.Is(err, ErrNotAnnounced) || !pause.For(ctx, retryInterval) {
@@ -236,19 +196,4 @@ func (n *Network) announceTo(ctx context.Context, timeout time.Duration, keepers
 		_, err := api.AnnounceSet.Do(ctx, c, keeper, n.signedSet())
 		return cmp.Or(err, n.giveSecrets(ctx, c, keeper)) // A keeper with no quorum takes the set all the same.
 	})
-}
-
-// callEach calls some keepers at once, and returns each one's error.
-func (n *Network) callEach(ctx context.Context, timeout time.Duration, keepers []rpc.Peer, call func(context.Context, *rpc.Client, rpc.Peer) error) []error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	client := rpc.NewClient(n.self, rpc.ClientOptions{})
-	defer client.Close()
-	errs := make([]error, len(keepers))
-	var calls sync.WaitGroup
-	for i, keeper := range keepers {
-		calls.Go(func() { errs[i] = call(ctx, client, keeper) })
-	}
-	calls.Wait()
-	return errs
 }

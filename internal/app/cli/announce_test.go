@@ -18,6 +18,7 @@ import (
 
 // B2300.
 func TestOverrulingKeepsTheMembersThatMayHaveTheCatalog(t *testing.T) {
+	t.Parallel()
 	for _, last := range []string{"keeper announce", "keeper members 1"} { // The keepers may not have finished the second.
 		n := newTestNetwork(t)
 		older := n.copy()
@@ -38,6 +39,7 @@ func TestOverrulingKeepsTheMembersThatMayHaveTheCatalog(t *testing.T) {
 }
 
 func TestOverrulingKeepsTheMembersOfASetWithoutAddresses(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t)
 	key, err := config.LoadKey(n.dir)
 	n.check(err)
@@ -54,6 +56,7 @@ func TestOverrulingKeepsTheMembersOfASetWithoutAddresses(t *testing.T) {
 
 // The older copy makes a removed keeper the lone member, which then has the only catalog.
 func TestUndoingAMistakenOverruleKeepsTheCatalog(t *testing.T) {
+	t.Parallel()
 	n, listener := newTestNetwork(t), rpctest.Listen(t)
 	api.Status.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) { return api.SwarmReport{}, nil })
 	older := n.copy()
@@ -78,6 +81,7 @@ func TestUndoingAMistakenOverruleKeepsTheCatalog(t *testing.T) {
 
 // B2307.
 func TestOverrulingBringsBackNoKeeperThatTheFolderRemoved(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t)
 	for _, line := range []string{"add 127.0.0.1:1", "add 127.0.0.1:4", "add 127.0.0.1:7", "add 127.0.0.1:10", "members 3"} {
 		n.run(n.dir, "keeper "+line)

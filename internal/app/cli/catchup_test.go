@@ -110,6 +110,7 @@ func TestAnOlderCopyTakesNoKeeperForAnotherByItsFoldersName(t *testing.T) {
 
 // B2432.
 func TestAnOlderCopyFindsTheKeepersThroughItsHosts(t *testing.T) {
+	t.Parallel() // It waits for the silent members.
 	n := newTestNetwork(t)
 	n.nameHost()
 	older, unchanged := n.copy(), n.copy()

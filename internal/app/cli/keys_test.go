@@ -44,6 +44,7 @@ func TestCommandsThatChangeANetworksFolderLockIt(t *testing.T) {
 
 // The folder may be an older copy, and two sets from that would outrank a removal.
 func TestNoSetIsSignedWhileNoKeeperAnswers(t *testing.T) {
+	t.Parallel()
 	for _, line := range []string{"keeper add 127.0.0.1:10", "keeper remove --timeout 1ms keeper-2", "keeper members 3"} {
 		t.Run(line, func(t *testing.T) {
 			t.Parallel()
@@ -74,6 +75,7 @@ func TestNoSetIsSignedWhileNoKeeperAnswers(t *testing.T) {
 
 // Keepers stop their work on hearing of other members, until the admin has taken those steps.
 func TestOverrulingAChangeOfMembersPrintsTheSteps(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		members int
 		timeout string

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,8 +27,10 @@ type testNetwork struct {
 	trust          *identity.Trust // the keeper's
 }
 
-func newTestNetwork(t *testing.T) testNetwork {
-	n, listener := testNetwork{t: t, dir: t.TempDir()}, rpctest.Listen(t)
+func newTestNetwork(t *testing.T) testNetwork { return newTestNetworkOn(t, rpctest.Listen(t)) }
+
+func newTestNetworkOn(t *testing.T, listener net.Listener) testNetwork {
+	n := testNetwork{t: t, dir: t.TempDir()}
 	var err error
 	n.Network, err = admin.Init(n.dir, config.DefaultSettings, []string{listener.Addr().String()}, 1)
 	n.check(err)
