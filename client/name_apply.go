@@ -42,6 +42,8 @@ type Change struct {
 	// all of the call's changes. It may be called several times, from another goroutine, and must not block.
 	// A change with neither If nor Describe needs nothing of its key, so it can be made in a [Gap].
 	If func(current *Object) error
+	// OnlyRunning has If and From take a key for absent once [Client.CheckRunning] finds that its object has ended.
+	OnlyRunning bool
 	// While, unless it is nil, is a condition as If is, on anything but the key.
 	While func() error
 	// From, unless it is empty, makes the change a copy within the name: Content gives way to what that key has
@@ -128,7 +130,7 @@ func (n *Name) submit(ctx context.Context, w names.Write, changes []Change, uplo
 // decider returns [names.Write.Decide] for some changes.
 func (n *Name) decider(changes []Change) func(context.Context, *names.Version, listing.Source) (map[string]names.Edit, error) {
 	return func(ctx context.Context, base *names.Version, nodes listing.Source) (map[string]names.Edit, error) {
-		return overlay{&Snapshot{n.client, base}, nodes, map[string]*Change{}}.decide(ctx, changes)
+		return overlay{&Snapshot{n.client, base}, nodes, map[string]*Change{}, map[string]error{}}.decide(ctx, changes)
 	}
 }
 

@@ -17,10 +17,14 @@ type overlay struct {
 	base    *Snapshot
 	nodes   listing.Source
 	changes map[string]*Change
+	ended   map[string]error // what [Client.CheckRunning] says of the base's keys, for the changes that are OnlyRunning
 }
 
 // decide goes through some changes in order. What it returns shares their pieces, so that those are packed only once.
 func (o overlay) decide(ctx context.Context, changes []Change) (map[string]names.Edit, error) {
+	if err := o.askTerms(ctx, changes); err != nil {
+		return nil, err
+	}
 	edits := map[string]names.Edit{}
 	for _, c := range changes {
 		if err := o.resolve(ctx, &c); err != nil {
@@ -29,6 +33,39 @@ func (o overlay) decide(ctx context.Context, changes []Change) (map[string]names
 		o.changes[c.Key], edits[c.Key] = &c, names.Edit{Row: c.row(), Pieces: c.Content.pieces.Slice(), LatestS: c.latestDateS()}
 	}
 	return edits, nil
+}
+
+// askTerms fills in o.ended, with one question for all of the changes.
+func (o overlay) askTerms(ctx context.Context, changes []Change) error {
+	var objects []Object
+	add := func(key string) {
+		if object, err := o.base.stat(ctx, o.nodes, key); err == nil { // [overlay.resolve] reports any error.
+			objects = append(objects, object)
+		}
+	}
+	for _, c := range changes {
+		if c.OnlyRunning && c.If != nil {
+			add(c.Key)
+		}
+		if c.OnlyRunning && c.From != "" {
+			add(c.From)
+		}
+	}
+	states, err := o.base.client.termsOf(ctx, objects)
+	for i, state := range states {
+		o.ended[objects[i].Key] = objects[i].Content.failure(state)
+	}
+	return err
+}
+
+// running returns an object as a change sees it.
+func (o overlay) running(c *Change, object *Object) (*Object, error) {
+	if object == nil || !c.OnlyRunning || o.changes[object.Key] != nil {
+		return object, nil
+	} else if err := o.ended[object.Key]; !errors.Is(err, ErrExpired) {
+		return object, err
+	}
+	return nil, nil
 }
 
 // resolve fills in what a change takes from the name, and runs its condition.
@@ -40,7 +77,9 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 		current, earlierS, err = nil, o.base.unknownDateS(), nil
 	}
 	if err == nil && c.From != "" {
-		source, err = o.object(ctx, c.From)
+		if source, err = o.object(ctx, c.From); err == nil {
+			source, err = o.running(c, source)
+		}
 	}
 	attributes := c.Attributes
 	if err == nil && source != nil {
@@ -60,7 +99,10 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 		err = c.While()
 	}
 	if err == nil && c.If != nil {
-		err = c.If(current)
+		var seen *Object
+		if seen, err = o.running(c, current); err == nil {
+			err = c.If(seen)
+		}
 	}
 	if err != nil {
 		return err

@@ -68,6 +68,14 @@ type ListOptions struct {
 	Delimiter string
 }
 
+// folderOf returns the common prefix that stands for a key, if one does. The key must begin with o.Prefix.
+func (o ListOptions) folderOf(key string) (prefix string, gathered bool) {
+	if i := strings.Index(key[len(o.Prefix):], o.Delimiter); i >= 0 && o.Delimiter != "" {
+		return key[:len(o.Prefix)+i+len(o.Delimiter)], true
+	}
+	return "", false
+}
+
 // List yields objects in the order of their keys' bytes. They are all there are only if it yields no error.
 // After a [Gap] it goes on with the keys that are known, if the caller does. Any other error ends it.
 func (s *Snapshot) List(ctx context.Context, o ListOptions) iter.Seq2[Object, error] {
@@ -101,8 +109,8 @@ func (s *Snapshot) listFrom(ctx context.Context, nodes listing.Source, first str
 			}
 			continue
 		}
-		if folder, _, gathered := strings.Cut(string(row.Key)[len(o.Prefix):], o.Delimiter); gathered && o.Delimiter != "" {
-			if prefix := o.Prefix + folder + o.Delimiter; prefix <= o.After || yield(Object{Key: prefix, IsPrefix: true}, nil) {
+		if prefix, gathered := o.folderOf(string(row.Key)); gathered {
+			if prefix <= o.After || yield(Object{Key: prefix, IsPrefix: true}, nil) {
 				return keyBeyond(prefix)
 			}
 			break

@@ -41,7 +41,7 @@ In two seeds it stored 120 snapshots in five terms of four hours, beside the per
 - A build whose hosts waive every slot broke `kept` in three of three seeds with `thief-expires`. One whose keepers end a group at five eighths of its term broke `readable`, `remembered` and `kept` in three of three.
 - Large files were put in permanent groups, and their commits refused: a helper that rebuilt a store's constraints dropped the term. The catalog's own check at the commit caught it.
 - A backup can bring back a group whose shelves are all gone. If the index is not as old, nobody has its list, so no keeper could challenge its hosts or become sure.
-  Such a group ends at once, if its date is past and over n−k of its holders lack the shelf. That is the one end that a date decides, and it is of files that cannot be read.
+  Such a group first ended at once, if its date was past and over n−k of its holders lacked the shelf. That was the one end that a date decided, and it could destroy a file whose hosts were away. Its holders now only lose their seats ([B5024](bugs/b5024-a-date-ended-a-file-whose-hosts-were-away.md)).
 - A standby is in the trash by a handover, so it stays there for the usual week, or a day if its room is needed. Its inventories keep the ended record until then. That costs one key.
 
 ## What is left

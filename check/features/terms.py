@@ -30,8 +30,9 @@ READABLE = "P393 a temporary file is readable for its whole term"
 REPAIRED = "P393 a temporary file is repaired within its term"
 NOT_TAKEN = "P394 nothing takes a temporary copy for a permanent one"
 EXPIRED = "P395 what has ended says expired, and stops no other file"
+ABSENT = "P395 through S3, what has ended is absent"
 ROOM = "P396 temporary slots leave the disks after their term"
-RULES = [FLAG, SUCCESSOR, FOR_GOOD, READABLE, REPAIRED, NOT_TAKEN, EXPIRED, ROOM]
+RULES = [FLAG, SUCCESSOR, FOR_GOOD, READABLE, REPAIRED, NOT_TAKEN, EXPIRED, ABSENT, ROOM]
 
 DEADLINE, TERM_SECONDS, PART = 30, 90, 512 * KIB
 TERM = f"{TERM_SECONDS}s"
@@ -195,7 +196,11 @@ class Story(Teller):
         self.expect(EXPIRED, len(lines(self.cli("ls", "--json", SNAPSHOTS)[1])), len(files))
         for key in files:
             statuses = [self.s3("GET", f"{SNAPSHOTS}/{key}")[0]["http"], self.load.http("GET", f"/names/{SNAPSHOTS}/{key}")[0].get("http")]
-            self.expect(EXPIRED, statuses, [200 if key == "kept" else 410] * 2, key=key)
+            self.expect(EXPIRED, statuses, [200, 200] if key == "kept" else [404, 410], key=key)
+            self.expect(ABSENT, self.s3("HEAD", f"{SNAPSHOTS}/{key}")[0]["http"], 200 if key == "kept" else 404, key=key)
+        self.expect(ABSENT, re.findall(r"<Key>(.*?)</Key>", self.must_s3("GET", SNAPSHOTS).decode()), ["kept"])
+        self.expect(ABSENT, self.s3("PUT", f"{SNAPSHOTS}/copy", header=f"x-amz-copy-source: {SNAPSHOTS}/by-s3")[0]["http"], 404)
+        self.expect(ABSENT, self.s3("PUT", f"{SNAPSHOTS}/by-s3", b"new", "if-none-match: *")[0]["http"], 200)
 
 
 def play(chaos: Faults) -> None:

@@ -25,6 +25,10 @@ type network struct {
 }
 
 func startNetwork(t *testing.T) *network {
+	return startNetworkWith(t, swarm.Options{Hosts: 48, Keepers: 3})
+}
+
+func startNetworkWith(t *testing.T, o swarm.Options) *network {
 	bin, err := filepath.Abs("../../bin")
 	check(t, err)
 	t.Setenv("PATH", strings.Join([]string{bin, filepath.Join(bin, "clients"), os.Getenv("PATH")}, string(os.PathListSeparator)))
@@ -45,7 +49,8 @@ func startNetwork(t *testing.T) *network {
 	setenv(t, "HOME="+t.TempDir(), "no_proxy=*", "HOLDFAST_UPNP=off", "AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1", "RESTIC_PASSWORD=public",
 		"RCLONE_CONFIG_FRONT_TYPE=s3", "RCLONE_CONFIG_FRONT_PROVIDER=Other", "RCLONE_CONFIG_FRONT_ENV_AUTH=true", "RCLONE_S3_ACL=public-read", "RCLONE_RETRIES=1")
 
-	n.swarm, err = swarm.Start(t.Context(), swarm.Options{Holdfast: filepath.Join(bin, "holdfast"), Dir: t.TempDir(), Hosts: 48, Keepers: 3})
+	o.Holdfast, o.Dir = filepath.Join(bin, "holdfast"), t.TempDir()
+	n.swarm, err = swarm.Start(t.Context(), o)
 	check(t, err)
 	t.Cleanup(func() { check(t, n.swarm.Close()) })
 	setenv(t, "HOLDFAST_CONFIG="+n.swarm.Config, "GATEWAY="+n.swarm.Gateway, "DATA="+n.data)
@@ -55,11 +60,11 @@ func startNetwork(t *testing.T) *network {
 }
 
 // replaceFront kills the front, if there is one, and starts another.
-func (n *network) replaceFront(t *testing.T) {
+func (n *network) replaceFront(t *testing.T, flags ...string) {
 	if n.front != nil {
 		check(t, n.front.Process.Kill())
 	}
-	front := exec.CommandContext(t.Context(), "holdfast-s3", "--listen", "127.0.0.1:0")
+	front := exec.CommandContext(t.Context(), "holdfast-s3", append(flags, "--listen", "127.0.0.1:0")...)
 	stderr, err := front.StderrPipe()
 	check(t, err)
 	check(t, front.Start())

@@ -78,6 +78,11 @@ func redirectToFolder(w http.ResponseWriter, folder string) error {
 
 // serveObject disregards the object's content type: a page that a browser ran would have the dashboard's origin.
 func (g *Gateway) serveObject(w http.ResponseWriter, r *http.Request, object client.Object) error {
+	if mayHaveEnded(object.Content) {
+		if err := g.config.Names.CheckRunning(client.WithoutRetries(r.Context()), object.Content); errors.Is(err, client.ErrExpired) {
+			return err
+		}
+	}
 	d := newDownload(w, r, plainType, revalidate, conditional.Validators{ETag: object.Content.Sum().String(), Modified: object.Written()})
 	if d.answerByPreconditions() {
 		return nil
@@ -89,11 +94,15 @@ func (g *Gateway) serveObject(w http.ResponseWriter, r *http.Request, object cli
 	return err
 }
 
+// mayHaveEnded only chooses when to ask the keepers, since a name's version can be read without any.
+func mayHaveEnded(content client.Content) bool {
+	term, ends := content.Term()
+	return term.IsTemporary() && time.Now().After(ends)
+}
+
 // findContent is [Gateway.find] for a file of a name. One that is stored whole goes through the gateway's cache.
 func (g *Gateway) findContent(r *http.Request, content client.Content) (File, error) {
-	term, ends := content.Term()
-	mayHaveEnded := term.IsTemporary() && time.Now().After(ends) // The cache would go on serving it.
-	if stored := content.Stored(); stored != (client.Stored{}) && !mayHaveEnded {
+	if stored := content.Stored(); stored != (client.Stored{}) && !mayHaveEnded(content) { // The cache would go on serving it.
 		file, err := g.find(r, stored.CID)
 		if err = api.OfTerm(stored.Term, err); errors.Is(err, client.ErrExpired) {
 			return nil, err

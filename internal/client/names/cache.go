@@ -18,6 +18,7 @@ type caches struct {
 	nodes    cache[slot.ContentID, *listing.Node]
 	packs    cache[slot.ContentID, []byte]
 	versions cache[Stored, []byte]
+	parts    cache[slot.ContentID, []slot.ContentID] // of temporary files
 
 	awaitedNodes sync.Map // has the ContentID of each node that has lately been waited for in vain
 }

@@ -27,6 +27,7 @@ type Finder interface {
 	NewGuess(slot.ContentID) *locate.Search
 	Expect([]slot.ContentID) (done func())
 	LocationsOf(context.Context, slot.ContentID) iter.Seq[api.Location]
+	Terms(context.Context, []api.TemporaryFile) ([]api.TermReport, error)
 }
 
 // A Fetcher reads files. See [fetch.Fetcher].
@@ -34,6 +35,7 @@ type Fetcher interface {
 	GetRange(_ context.Context, _ slot.ContentID, _ io.Writer, from, to int64) error
 	CopyTo(_ context.Context, _ slot.ContentID, _ slot.Hash, _ *streams.Sink, from, to int64) error
 	CopyInOrder(_ context.Context, _ io.Writer, count int, copierOf func(i int) fetch.Copier) error
+	OpenPartList(context.Context, api.Location) (*fetch.PartList, error)
 }
 
 // An Uploader stores files and versions. See [upload.Uploader].

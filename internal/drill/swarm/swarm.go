@@ -31,7 +31,7 @@ type Options struct {
 	Link                    unit.Rate
 	HostSpace, ShelfSize    unit.Size
 	PartSize                unit.Size
-	Code                    string
+	Code, Terms             string
 	K, N, Helpers           int
 	Open                    bool // guests may take any seat
 }
@@ -54,6 +54,7 @@ func (o Options) argv() []string {
 	add("--shelf-size", o.ShelfSize != 0, o.ShelfSize)
 	add("--part-size", o.PartSize != 0, o.PartSize)
 	add("--code", o.Code != "", o.Code)
+	add("--terms", o.Terms != "", o.Terms)
 	add("--k", o.K != 0, o.K)
 	add("--n", o.N != 0, o.N)
 	add("--helpers", o.Helpers != 0, o.Helpers)

@@ -64,6 +64,20 @@ func (r *Record) IsPastTerm(now time.Time) bool {
 	return r.Term.IsTemporary() && now.Sub(r.ID.Made()) > r.life()+time.Second
 }
 
+// HasRunOut reports whether the catalog's clock shows that a file in the group has had its term. ends is what its writer was promised.
+// A store may count on the group for 1/16 of a term after the seal, so that much is added, unless ends shows that this store came sooner.
+// It shows nothing if it is far from what the group's own date leads one to expect, as when either was given by a wrong clock.
+func (r *Record) HasRunOut(clock Instant, ends time.Time) bool {
+	if !r.Term.IsTemporary() || r.Stage == Open || r.Listed == 0 {
+		return false
+	}
+	term, late := r.Term.Duration(), OpenFor(r.Term)
+	if after := ends.Sub(r.ID.Made().Add(term)); after > -late {
+		late = min(max(after, 0), late)
+	}
+	return clock.Sub(r.Listed) >= term+late
+}
+
 // IsDue reports whether a group is to end. A date that disagrees with the catalog's clock puts that off by one term.
 func (r *Record) IsDue(clock Instant, now time.Time) bool {
 	if !r.Term.IsTemporary() || r.Stage == Open || r.Listed == 0 {

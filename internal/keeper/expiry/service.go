@@ -95,7 +95,7 @@ func (s *Service) nextStep(rec *group.Record, clock group.Instant, now time.Time
 // sweep waits until the catalog is settled. Until then hosts may yet show that a group has more files, or later ones, than its record says.
 func (s *Service) sweep(ctx context.Context) error {
 	due, forgotten := s.dueSteps(s.View())
-	if err := s.endForgotten(ctx, forgotten); err != nil || len(due) == 0 || !s.IsSettled(ctx) {
+	if err := s.vacateForgotten(ctx, forgotten); err != nil || len(due) == 0 || !s.IsSettled(ctx) {
 		return err
 	}
 	ids := slices.SortedFunc(maps.Keys(due), func(a, b group.ID) int { return bytes.Compare(a[:], b[:]) })
@@ -124,8 +124,13 @@ func (s *Service) dueSteps(v *view.View) (due map[group.ID]step, forgotten []gro
 	for _, id := range ids {
 		if rec, known := s.Catalog.Group(id); !known || !isWatched(rec) {
 			s.forget(id)
-		} else if s.mayBeForgotten(v, rec, now) { // Any keeper will do, since all may have given up their work.
-			forgotten = append(forgotten, id)
+		} else if v.Phase != view.Scanning && s.Catalog.MayHaveEndedBefore(rec, now) {
+			if hasHolder(v, rec) { // Any keeper will do, since all may have given up their work.
+				forgotten = append(forgotten, id)
+			}
+			if rec.Ended == nil && rec.IsDue(clock, now) && v.Abandoned(rec) && v.Ours(id) {
+				due[id] = func(ctx context.Context, id group.ID) error { return s.end(ctx, id, s.Catalog.EndForgotten) }
+			}
 		} else if next := s.nextStep(rec, clock, now); next != nil && v.Ours(id) && !s.Catalog.Lacks(id) {
 			due[id] = next
 		}

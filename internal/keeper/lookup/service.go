@@ -60,5 +60,6 @@ func (s *Service) Register(server *rpc.Server) {
 	api.Lookup.Handle(server, s.Lookup)
 	api.Stat.Handle(server, s.Stat)
 	api.StatRoot.Handle(server, s.statRoot)
+	api.Terms.Handle(server, s.terms)
 	lastProofsCall.Handle(server, s.lastProofs)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
-// No term ends here. The check's scenario "terms" waits for that.
 func TestOnlyTheBucketsThatTheFrontIsToldOfHaveATerm(t *testing.T) {
 	t.Parallel()
 	s := startSwarmWith(t, swarm.Options{Hosts: 4, K: 2, N: 4})

@@ -65,7 +65,7 @@ func (f *front) tryToApply(request context.Context, bucket string, changes ...cl
 		return err
 	}
 	for i := range changes {
-		changes[i].Key = strings.Clone(changes[i].Key)
+		changes[i].Key, changes[i].OnlyRunning = strings.Clone(changes[i].Key), true
 	}
 	if len(changes) > 0 {
 		changes[len(changes)-1].While = callerOf(request).checkWaiting

@@ -9,8 +9,8 @@ import (
 	"github.com/ferrowood/holdfast/client"
 )
 
-// s3Error returns the answer to give for err, or nil. It never makes a 404 of a
-// client's error: only the caller knows whether a bucket or key is surely absent.
+// s3Error returns the answer to give for err, or nil. It makes a 404 of no
+// client's error but the end of a term: only the caller knows whether a bucket or key is surely absent.
 func (f *front) s3Error(err error) error {
 	if err == nil {
 		return nil
@@ -25,7 +25,7 @@ func (f *front) s3Error(err error) error {
 	} else if errors.Is(err, client.ErrTooSlow) { // A client would repeat a 500, to no avail.
 		return invalidRequest(err.Error())
 	} else if errors.Is(err, client.ErrExpired) {
-		return s3err.APIError{Code: "Expired", Description: err.Error(), HTTPStatusCode: http.StatusGone}
+		return s3err.APIError{Code: "NoSuchKey", Description: err.Error(), HTTPStatusCode: http.StatusNotFound}
 	}
 	code, status := "InternalError", http.StatusInternalServerError
 	switch client.CodeOf(err) {

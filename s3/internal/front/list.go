@@ -30,13 +30,13 @@ type page struct {
 	truncated bool
 }
 
-// list returns a whole page of the latest version, or an error.
+// list returns a whole page of the latest version, or an error. It has no object that has ended.
 func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32) (p page, _ error) {
 	snapshot, err := f.latest(bucket)
 	if err != nil || limit == 0 {
 		return page{}, err
 	}
-	for o, err := range snapshot.List(f.life, options) {
+	for o, err := range snapshot.ListRunning(f.life, options) {
 		if err == nil {
 			err = checkListable(request, o.Key)
 		}

@@ -148,6 +148,8 @@ func (f *front) complete(request context.Context, u *upload, in *s3.CompleteMult
 		tried.version, u.inDoubt = unsure.Version, tried
 	} else if err == nil {
 		u.end(tried)
+	} else if errors.Is(err, client.ErrExpired) { // It is a part that is gone, and not the key.
+		err = client.ErrTooSlow
 	}
 	return f.s3Error(err)
 }

@@ -16,6 +16,7 @@ import (
 // contentIDHeader has the ID by which an object's bytes can be fetched, if there is one. It is no metadata, which clients would copy to other objects.
 const contentIDHeader = "X-Holdfast-Cid"
 
+// stat takes an object that has ended for absent.
 func (f *front) stat(bucket, key string) (client.Object, error) {
 	snapshot, err := f.latest(bucket)
 	if err != nil {
@@ -24,6 +25,8 @@ func (f *front) stat(bucket, key string) (client.Object, error) {
 	o, err := snapshot.Stat(f.life, key)
 	if client.CodeOf(err) == client.NotFound {
 		return o, s3err.GetAPIError(s3err.ErrNoSuchKey)
+	} else if err == nil {
+		err = f.client.CheckRunning(f.life, o.Content)
 	}
 	return o, f.s3Error(err)
 }
@@ -104,13 +107,9 @@ func (f *front) GetObject(request context.Context, in *s3.GetObjectInput) (*s3.G
 }
 
 func (f *front) HeadObject(request context.Context, in *s3.HeadObjectInput) (*s3.HeadObjectOutput, error) {
-	get, content, _, err := f.describe(request, &s3.GetObjectInput{Bucket: in.Bucket, Key: in.Key, ChecksumMode: in.ChecksumMode, PartNumber: in.PartNumber})
+	get, _, _, err := f.describe(request, &s3.GetObjectInput{Bucket: in.Bucket, Key: in.Key, ChecksumMode: in.ChecksumMode, PartNumber: in.PartNumber})
 	if get == nil {
 		return nil, err
-	} else if err == nil && content.IsTemporary() { // Its row stays when it ends, and no clock can say that it has.
-		if err := f.client.CheckEnd(f.life, content); err != nil {
-			return nil, f.s3Error(err)
-		}
 	}
 	out := &s3.HeadObjectOutput{
 		ETag: get.ETag, LastModified: get.LastModified, AcceptRanges: get.AcceptRanges, Metadata: get.Metadata,

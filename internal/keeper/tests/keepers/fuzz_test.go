@@ -165,6 +165,7 @@ func (z *fuzzer) askAbout(f rig.File) {
 		round++
 		ask(ctx, z, anyone, keeper, api.Join, api.JoinRequest{Addr: host.Addr})
 		ask(ctx, z, anyone, keeper, api.Lookup, api.LookupRequest{CIDs: []slot.ContentID{f.Cid}, From: &group.Spot{Group: at.Group}})
+		ask(ctx, z, anyone, keeper, api.Terms, []api.TemporaryFile{{CID: f.Cid, Root: entry.Root, Term: 1, EndsS: 1}})
 		ask(ctx, z, anyone, keeper, api.StatRoot, api.RootRequest{CID: f.Cid, Root: entry.Root})
 		ask(ctx, z, anyone, keeper, api.Stat, f.Cid)
 		ask(ctx, z, anyone, keeper, api.Status, rpc.None{})

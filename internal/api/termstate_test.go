@@ -1,0 +1,3 @@
+package api
+
+func init() { calls = append(calls, Terms) }
