@@ -763,3 +763,24 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B4040](b4040-a-leave-waits-for-an-invited-host-unsaid.md) | `host leave` asks for more hosts when only an invited one would do, and the admin is not told | **open** |
 | [B4041](b4041-usage-omits-the-allowance.md) | `usage` does not show the allowance for temporary files | **open** |
 | [B4042](b4042-the-package-lacks-files-that-its-guides-name.md) | the Debian package lacked the README, and the alert rules that its guides link to | fixed |
+| [B5001](b5001-the-admin-took-a-restarting-keeper-for-none.md) | the admin's commands took a restarting keeper for none | fixed |
+| [B5003](b5003-apt-never-upgraded-the-package.md) | `apt install` of a later package left the old programs, and exited 0 | fixed |
+| [B5010](b5010-seats-with-no-host-stopped-all-repair.md) | seats that no host could take stopped all repair behind them, and files were lost | fixed |
+| [B5012](b5012-a-starvers-seats-are-late-among-homes.md) | while hosts often reboot and sleep, one that starves its readers can be replaced late | **open** |
+| [B5013](b5013-a-crowd-of-readers-costs-seats.md) | a crowd of readers on slow links can have honest hosts replaced and suspended | **open** |
+| [B5015](b5015-left-over-shelves-wait-for-good.md) | with sides, `host leave` can wait for good after `untrash`, or on a side with few hosts, and `status` does not warn | **open** |
+| [B5016](b5016-a-handover-in-a-group-that-lacks-seats.md) | a host that returns can be told to trash its old shelf while that file has no slots to spare | **open** |
+| [B5020](b5020-an-ended-object-was-still-listed.md) | an ended object was still listed, so `rclone move` deleted the only copy | fixed |
+| [B5024](b5024-a-date-ended-a-file-whose-hosts-were-away.md) | after a restore, a keeper's date alone ended a file whose hosts were away | fixed |
+| [B5043](b5043-refused-temporary-stores-starved-permanent-ones.md) | refused temporary stores starved the permanent ones of the same client | fixed |
+| [B5044](b5044-a-silent-host-delays-names-with-no-keeper.md) | with no keeper, one silent host makes `ls` of a name take over a minute, or time out | **open** |
+| [B5045](b5045-a-full-gap-stops-all-writes.md) | once too much has been written into a lost part of a name's listing, the whole name takes no more writes | **open** |
+| [B5047](b5047-quota-that-is-spent-for-nothing.md) | a mirror that keeps failing is charged at each run, and deletions one by one beyond the quota end after about 1,500 paths | **partly fixed** |
+| [B5048](b5048-callers-of-one-go-client.md) | in Go, a call could take another caller's failure, outlast its context, or conflict with its own base | fixed |
+| [B5049](b5049-a-removal-beside-a-busy-writer.md) | beside a busy writer, `rm` or a mirror in a very large name takes minutes, and stalls that writer | **open** |
+| [B5050](b5050-an-old-host-and-a-returning-disk.md) | after all keepers restart, `status` no longer warns of a host whose program is too old | **partly fixed** |
+| [B5051](b5051-no-relays-among-nearby-hosts.md) | among nearby hosts of a private network, `put` sends nearly four times the file, however slow its uplink | **open** |
+| [B5060](b5060-a-full-server-walked-its-callers.md) | a full server walked every caller's address for each new connection | fixed |
+| [B5061](b5061-the-model-hides-uneven-seats.md) | `drill model` makes repair among home machines look about twice as quick as it would be | **open** |
+| [B5062](b5062-linux-cut-prefetches-short.md) | Linux cut each prefetch short on a disk with a low limit | fixed |
+| [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file can pass the keepers' checks as a permanent one | **open** |
