@@ -128,8 +128,8 @@ func (x *exchange) reply(v any) error {
 	if err != nil {
 		return err
 	}
-	if int64(len(message)) > x.route.limit {
-		return Errorf(Failed, "a reply of %d bytes is over the limit of %d", len(message), x.route.limit)
+	if limit := max(x.route.limit, x.route.reply); int64(len(message)) > limit { // Calls that share a path may read more than its handler's does.
+		return Errorf(Failed, "a reply of %d bytes is over the limit of %d", len(message), limit)
 	}
 	if err := x.hold(int64(len(message))); err != nil {
 		return err
