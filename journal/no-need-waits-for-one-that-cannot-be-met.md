@@ -37,5 +37,4 @@ That is probably the two further budgets, which a storm's last idle hosts use up
 
 ## What is left
 - A seat that is passed over is not looked at, so its clock takes no step until its turn in the sweep.
-- Seats that fit nowhere still count in the backlog that marks a storm.
 - The other queues and limits of a keeper have not been reviewed for the same fault.

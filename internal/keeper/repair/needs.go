@@ -3,6 +3,7 @@ package repair
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -55,16 +56,29 @@ func (s *Service) Needs(v *view.View) iter.Seq2[*group.Record, []seats.Need] {
 }
 
 // ownNeeds returns the needs of this keeper's groups. The backlog is the bytes that it takes to rebuild every shelf in the swarm that has a need.
+// Needs that are past the deadline count only while an eighth of the hosts are rebuilding, or those that cannot be met would be a storm for good.
 func (s *Service) ownNeeds(v *view.View) (own []seats.Need, backlog float64, others planner.LostElsewhere) {
+	var overdue float64
+	rebuilds, dueMS := 0, time.Now().Add(-time.Duration(s.Deadline)).UnixMilli()
 	for rec, needs := range s.Needs(v) {
-		if backlog += float64(int64(len(needs))*rec.Contents.Span) * rec.Code.RepairCost(); v.Ours(rec.ID) {
+		cost, ordered := float64(rec.Contents.Span)*rec.Code.RepairCost(), v.Rebuilds[rec.ID]
+		for _, need := range needs {
+			if need.SinceMS < dueMS {
+				overdue += cost
+			} else {
+				backlog += cost
+			}
+		}
+		if rebuilds += len(ordered); v.Ours(rec.ID) {
 			own = append(own, needs...)
 			continue
 		}
-		ordered := v.Rebuilds[rec.ID]
 		for _, need := range needs {
 			others.Add(need, slices.ContainsFunc(ordered, func(row shelves.Row) bool { return row.Index == need.Shelf.Index }))
 		}
+	}
+	if rebuilds > v.Pool.Len()/8 {
+		backlog += overdue
 	}
 	return own, backlog, others
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -29,6 +30,29 @@ func TestAKeeperCountsTheLostShelvesOfOthers(t *testing.T) {
 			want.Add(lost[0], ordered)
 			if own, _, got := k.ownNeeds(&v); len(own) != 0 || got != want || got == others {
 				t.Errorf("ordered (%v): it has %d needs, and counts %+v", ordered, len(own), got)
+			}
+		}
+	})
+}
+
+// B5201: shelves that nobody could rebuild made a storm for good, so nothing was tagged, relayed or compared again.
+func TestAnOldLossIsABacklogOnlyWhileHostsAreRebuilding(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		k.FillSeats()
+		for _, c := range []struct {
+			age                   time.Duration
+			rebuilding, isCounted bool
+		}{{0, false, true}, {2 * time.Duration(k.Deadline), false, false}, {2 * time.Duration(k.Deadline), true, true}} {
+			k.Edit(func(rec *group.Record) {
+				rec.Faults = []group.Fault{{Kind: group.Lost, UnixMS: time.Now().Add(-c.age).UnixMilli()}}
+			})
+			v := *k.Members.Look()
+			if lost, _, _ := k.ownNeeds(&v); c.rebuilding {
+				v.Rebuilds = map[group.ID]shelves.Table{lost[0].Shelf.Group: {{Host: 2, State: shelves.Building}}}
+			}
+			if _, backlog, _ := k.ownNeeds(&v); (backlog > 0) != c.isCounted {
+				t.Errorf("%+v: the backlog is %v bytes", c, backlog)
 			}
 		}
 	})
