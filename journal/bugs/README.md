@@ -784,3 +784,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5061](b5061-the-model-hides-uneven-seats.md) | `drill model` makes repair among home machines look about twice as quick as it would be | **open** |
 | [B5062](b5062-linux-cut-prefetches-short.md) | Linux cut each prefetch short on a disk with a low limit | fixed |
 | [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file can pass the keepers' checks as a permanent one | **open** |
+| [B5200](b5200-a-large-host-could-not-show-its-shelves.md) | a host with over about 1,940 shelves could not bring a lost catalog back | fixed |
+| [B5201](b5201-lost-shelves-were-a-storm-for-good.md) | shelves that nobody could rebuild made a storm for good, so nothing was tagged or relayed again | fixed |
