@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/format/listing"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -41,7 +42,7 @@ type MendStep struct {
 // ChangesNothing reports whether there is no gap, or the earlier version has the same ones.
 func (m *Mend) ChangesNothing() bool { return len(m.patches) == 0 }
 
-// PlanMend plans to give each gap that may have keys with a prefix what an earlier version has in its whole range, or if from is nil,
+// PlanMend plans to give each gap that may have keys with a prefix what an earlier version has in the range that its lost part was written for, or if from is nil,
 // to delete the keys in it. It changes nothing. The error is [Unavailable] until the keepers have given up each gap's hosts.
 func (n *Name) PlanMend(ctx context.Context, prefix string, from *Snapshot) (*Mend, error) {
 	if err := n.CheckWritable(); err != nil {
@@ -82,9 +83,12 @@ func (n *Name) checkLost(ctx context.Context, gap *Gap) error {
 func (m *Mend) add(ctx context.Context, gap *Gap, from *Snapshot) error {
 	step, patch := MendStep{Gap: gap}, listing.Patch{Gap: gap.node}
 	if from != nil {
+		keys, err := m.rangeAsWritten(ctx, gap.node)
+		if err != nil {
+			return err
+		}
 		var ok bool
-		var err error
-		if patch, ok, err = listing.PatchFrom(from.version.Record, m.name.client.parts().Names.Nodes(ctx), gap.node); err != nil {
+		if patch, ok, err = listing.PatchFrom(from.version.Record, m.name.client.parts().Names.Nodes(ctx), gap.node, keys); err != nil {
 			return from.readFailure(ctx, err)
 		} else if ctx.Err() != nil {
 			return errs.Interrupted(ctx, errs.ErrUnfinished)
@@ -115,6 +119,33 @@ func (m *Mend) add(ctx context.Context, gap *Gap, from *Snapshot) error {
 	}
 	m.Steps, m.patches = append(m.Steps, step), append(m.patches, patch)
 	return nil
+}
+
+// rangeAsWritten returns the range that a gap's node had in the earliest version that shows it. The gap's other keys have been
+// deleted since, and must not be filled. It passes over what is lost of the history, but waits for hosts that may come back.
+func (m *Mend) rangeAsWritten(ctx context.Context, gap *listing.Gap) (listing.Range, error) {
+	keys, nodes, last := gap.Range, m.name.client.parts().Names.Nodes(ctx), m.base.version
+	for v, err := range m.base.version.Ancestry(ctx) {
+		if err != nil && last.Ref.Number%slot.ResumeStep == 0 {
+			return keys, ctx.Err() // The loss that it was resumed after may have taken the versions before it.
+		} else if err != nil {
+			return keys, m.name.name.UnlessLost(ctx, api.RootRequest{CID: last.Name.Version(last.Ref.Number - 1).ID()}, err)
+		}
+		isNewTree := v.Record.Tree != last.Record.Tree
+		if last = v; !isNewTree {
+			continue
+		}
+		narrower, has, err := v.Record.Narrow(nodes, gap, keys)
+		if other, isGap := err.(*listing.Gap); isGap {
+			err = m.name.checkLost(ctx, (&Snapshot{m.name.client, v}).gapAt(other))
+		} else if err == nil && !has {
+			break
+		}
+		if keys = narrower; err != nil {
+			return keys, err
+		}
+	}
+	return keys, nil
 }
 
 // Apply makes the version that follows the plan's, and returns its number. The error matches [ErrNameChanged] if the name has had

@@ -125,7 +125,7 @@ func TestAMendChangesOnlyUnknownKeysAndGuessesNone(t *testing.T) {
 			patch, ok, err := Patch{Gap: gap}, true, error(nil)
 			action := rapid.SampledFrom([]string{"fill", "delete", "leave"}).Draw(t, "action")
 			if action == "fill" {
-				patch, ok, err = PatchFrom(earlier, h.source, gap)
+				patch, ok, err = PatchFrom(earlier, h.source, gap, gap.Range)
 			}
 			if err != nil {
 				t.Fatal(err)

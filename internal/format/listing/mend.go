@@ -14,12 +14,37 @@ type Patch struct {
 	Gaps []*Gap // the parts of that range that are still unknown, in order. None may be of a top node
 }
 
-// PatchFrom returns what another listing has in a gap's range. The result is false if one of that listing's
+// Narrow returns the part of a gap's range that its node has in r, and whether r has that node at all. keys is the range as far as it is known.
+// A node takes over the range of a neighbor whose keys have all been deleted, so an earlier listing may show that it can have none of those.
+func (r Record) Narrow(src Source, gap *Gap, keys Range) (_ Range, has bool, err error) {
+	if !r.hasTree() {
+		return keys, false, nil
+	}
+	for todo := []position{r.top()}; len(todo) > 0; todo = todo[1:] {
+		at := todo[0]
+		if at.id == gap.Node {
+			return at.within(keys), true, nil
+		} else if at.within(keys).isEmpty() || at.height != anyHeight && at.height <= max(gap.height, 0) {
+			continue
+		}
+		n, failure := at.read(src)
+		if failure != nil {
+			err = failure // The node may lie below another.
+			continue
+		}
+		for i := range n.Children {
+			todo = append(todo, at.child(n, i))
+		}
+	}
+	return keys, false, err
+}
+
+// PatchFrom returns what another listing has in a range within a gap's. The result is false if one of that listing's
 // own gaps has the whole range, or reaches out of it: if that node returned, it could bring back keys of the ranges beside.
-func PatchFrom(other Record, src Source, gap *Gap) (_ Patch, ok bool, _ error) {
+func PatchFrom(other Record, src Source, gap *Gap, keys Range) (_ Patch, ok bool, _ error) {
 	p := Patch{Gap: gap}
-	for row, err := range other.Rows(src, gap.Range) {
-		if theirs, isGap := err.(*Gap); isGap && (theirs.Range == gap.Range || theirs.within(gap.Range) != theirs.Range) {
+	for row, err := range other.Rows(src, keys) {
+		if theirs, isGap := err.(*Gap); isGap && (theirs.Range == keys || theirs.within(keys) != theirs.Range) {
 			return Patch{}, false, nil
 		} else if isGap {
 			p.Gaps = append(p.Gaps, theirs)
