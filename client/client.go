@@ -53,6 +53,7 @@ func ParseContentID(s string) (ContentID, error) {
 // should be shared: concurrent calls pool connections, look-ups and memory.
 type Client struct {
 	handle
+	sightings sightings
 }
 
 // handle hides the client's parts from all but Holdfast's own programs.

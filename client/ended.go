@@ -50,12 +50,15 @@ func (c *Client) termsOf(ctx context.Context, objects []Object) ([]api.TermState
 }
 
 // ListRunning is [Snapshot.List] without the objects that [Client.CheckRunning] finds ended, and the prefixes that have no others. Any error ends it.
+// Among many such objects it yields one now and then that has only its Key and HasEnded, so that the caller can stop, and go on later [ListOptions.From] there.
 func (s *Snapshot) ListRunning(ctx context.Context, o ListOptions) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		w := runningWalk{Snapshot: s, ListOptions: o, nodes: s.client.parts().Names.Nodes(ctx), yield: yield, batchSize: firstBatch}
-		if w.next = max(o.Prefix, o.After+"\x00"); strings.HasPrefix(o.After, o.Prefix) {
+		if w.next = max(o.Prefix, o.From, o.After+"\x00"); strings.HasPrefix(o.After, o.Prefix) {
 			if folder, ok := o.folderOf(o.After); ok {
-				w.next = keyBeyond(folder)
+				if beyond := keyBeyond(folder); beyond == "" || beyond > w.next {
+					w.next = beyond
+				}
 			}
 		}
 		for w.next != "" {
@@ -113,8 +116,8 @@ func (w *runningWalk) readOn(ctx context.Context) {
 
 // flush yields what the batch has that is running, and reports whether to go on.
 func (w *runningWalk) flush(ctx context.Context) bool {
-	batch := w.batch
-	if w.batched >= w.batchSize {
+	batch, isFull := w.batch, w.batched >= w.batchSize
+	if isFull {
 		w.batchSize = min(2*w.batchSize, largestBatch)
 	}
 	w.batch, w.batched = w.batch[:0], 0
@@ -125,8 +128,10 @@ func (w *runningWalk) flush(ctx context.Context) bool {
 	}
 	for i, object := range batch {
 		folder, gathered := w.folderOf(object.Key)
-		if states[i].IsPast() || gathered && folder == w.shown {
+		if gathered && folder == w.shown || states[i].IsPast() && (i < len(batch)-1 || !isFull) {
 			continue
+		} else if states[i].IsPast() {
+			object = Object{Key: object.Key, HasEnded: true}
 		} else if !states[i].IsRunning() {
 			w.yield(Object{}, errs.Because(errTermUnknown, Unavailable, "%.200q", object.Key))
 			return false

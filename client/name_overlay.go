@@ -138,6 +138,8 @@ func (o overlay) object(ctx context.Context, key string) (*Object, error) {
 	object, err := o.base.stat(ctx, o.nodes, key)
 	if CodeOf(err) == NotFound {
 		return nil, nil
+	} else if err == nil { // This is no sighting, as a transaction's base is not committed.
+		object.seenS = o.base.client.sightings.first(sightingOf(o.base.version, object))
 	}
 	return &object, err
 }

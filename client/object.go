@@ -19,12 +19,14 @@ type Object struct {
 	Key      string
 	Content  Content
 	IsPrefix bool // see [ListOptions]
+	HasEnded bool // see [Snapshot.ListRunning]
 	Attributes
 
 	listedMD5      [16]byte // with which it was read from a name
 	listedChecksum string   // likewise
 
 	writtenS, earlierS int64 // see [listing.Row]
+	seenS              int64 // when the client first saw it under its key, if it has
 }
 
 // Written returns when the key got the object, to the second, or Modified if that is later.
@@ -47,7 +49,7 @@ func (o Object) SharesDate(date time.Time) bool {
 
 // noteWritten records that the object now gets its key, whose dates so far go up to earlierS.
 func (o *Object) noteWritten(earlierS int64) {
-	o.writtenS, o.earlierS = time.Now().Unix(), 0
+	o.writtenS, o.earlierS, o.seenS = time.Now().Unix(), 0, 0
 	if earlierS >= o.Modified.Unix() {
 		o.earlierS = earlierS
 	}

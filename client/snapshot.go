@@ -46,7 +46,11 @@ func (s *Snapshot) String() string { return s.version.String() }
 
 // Stat returns the object under a key. The error is [NotFound] only if the version has no such key, and a [Gap] if it cannot tell.
 func (s *Snapshot) Stat(ctx context.Context, key string) (Object, error) {
-	return s.stat(ctx, s.client.parts().Names.Nodes(ctx), key)
+	object, err := s.stat(ctx, s.client.parts().Names.Nodes(ctx), key)
+	if err == nil {
+		object.seenS = s.client.sightings.note(sightingOf(s.version, object))
+	}
+	return object, err
 }
 
 func (s *Snapshot) stat(ctx context.Context, nodes listing.Source, key string) (Object, error) {
@@ -63,6 +67,7 @@ func (s *Snapshot) stat(ctx context.Context, nodes listing.Source, key string) (
 type ListOptions struct {
 	Prefix string // only those that begin with it
 	After  string // only those above it. Give the last Key of one page to get the next
+	From   string // only those from it on. Unlike After, it hides no common prefix that begins below it
 	// Delimiter, unless it is empty, gathers keys as in folders. Those that have it after the prefix are replaced by one
 	// object that IsPrefix, for each distinct start that ends with the delimiter.
 	Delimiter string
@@ -94,7 +99,7 @@ func (s *Snapshot) list(ctx context.Context, nodes listing.Source, o ListOptions
 			}
 			return yield(object, err) && (err == nil || isGap)
 		}
-		for first := max(o.Prefix, o.After+"\x00"); first != ""; {
+		for first := max(o.Prefix, o.From, o.After+"\x00"); first != ""; {
 			first = s.listFrom(ctx, nodes, first, o, once)
 		}
 	}

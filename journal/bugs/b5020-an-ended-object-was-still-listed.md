@@ -26,7 +26,7 @@ P563 said that an ended object "is 410 `Expired` and stays in listings". It is n
 
 ## What it cost
 - A request for a temporary object makes one more call to a keeper, and one for an ended object asks several. Permanent objects make none.
-- Every listing passes over the ended rows in its range again. A million took 16 s, with three keepers and a front on four busy cores. A page is never empty while keys remain, since some clients take that for the end.
+- Every listing passes over the ended rows in its range again. A million took 16 s, with three keepers and a front on four busy cores. So a page ends after 20 s of that. In v1 it goes on until it has a key, since some clients take an empty page for the end.
 - A temporary row is absent after its term even if the same bytes are stored for good elsewhere. The commands still read it then.
 - The seal can come 1/16 of a term after a small file's store. So a tool can still trust an object for that long after its end, as it can a second before it.
 

@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-var current = Validators{ETag: "abc", Modified: time.Date(2026, 5, 1, 12, 0, 0, 500, time.UTC)}
+var (
+	modified = time.Date(2026, 5, 1, 12, 0, 0, 500, time.UTC)
+	current  = Validators{ETag: "abc", Modified: modified, UnchangedSince: func(date time.Time) bool { return date.Unix() >= modified.Unix() }}
+)
 
 func date(offset time.Duration) string { return current.Modified.Add(offset).Format(http.TimeFormat) }
 

@@ -32,7 +32,9 @@ func Of(values func(name string) []string) Request {
 // Validators tell one state of a file from another.
 type Validators struct {
 	ETag     string    // strong, and without its quotes; empty if there is none
-	Modified time.Time // zero if there is none; it is compared in whole seconds
+	Modified time.Time // zero if there is none
+	// UnchangedSince reports whether it is certain that the file has not changed since a date. It is nil if dates say nothing of the file.
+	UnchangedSince func(time.Time) bool
 }
 
 // CheckRead returns the status that the preconditions give a GET or HEAD of a file that exists: 304, 412, or 0 to go on.
@@ -69,10 +71,10 @@ func (r Request) expectsAnother(current *Validators) bool {
 // modifiedSince knows nothing if the date is malformed or the file has none. The condition is then disregarded.
 func (v *Validators) modifiedSince(date string) (modified, isKnown bool) {
 	since, err := http.ParseTime(date)
-	if err != nil || v == nil || v.Modified.IsZero() {
+	if err != nil || v == nil || v.UnchangedSince == nil {
 		return false, false
 	}
-	return v.Modified.Unix() > since.Unix(), true
+	return !v.UnchangedSince(since), true
 }
 
 // comparison says whether a weak tag can match.

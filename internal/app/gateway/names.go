@@ -83,7 +83,7 @@ func (g *Gateway) serveObject(w http.ResponseWriter, r *http.Request, object cli
 			return err
 		}
 	}
-	d := newDownload(w, r, plainType, revalidate, conditional.Validators{ETag: object.Content.Sum().String(), Modified: object.Written()})
+	d := newDownload(w, r, plainType, revalidate, conditional.Validators{ETag: object.Content.Sum().String(), Modified: object.Written(), UnchangedSince: object.UnchangedSince})
 	if d.answerByPreconditions() {
 		return nil
 	}

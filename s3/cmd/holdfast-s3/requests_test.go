@@ -110,6 +110,7 @@ func testConditions(t *testing.T, a, b server) {
 	}
 
 	old := a.want(t, 200, "PUT /if/a", "0123456789").header.Get("ETag")
+	time.Sleep(2 * time.Second) // A date that both objects may have had passes no condition.
 	etag := a.want(t, 200, "PUT /if/a", "abcdefghij").header.Get("ETag")
 	date := b.want(t, 200, "HEAD /if/a", "").header.Get("Last-Modified")
 	for header, status := range map[string]int{
@@ -144,6 +145,7 @@ func testDates(t *testing.T, a, b server) {
 		date := dateOf("/dates/a")
 		a.want(t, 200, "PUT /dates/a", fmt.Sprint(i))
 		b.want(t, 200, "GET /dates/a", "", "If-Modified-Since: "+date)
+		b.want(t, 412, "GET /dates/a", "", "If-Unmodified-Since: "+date)
 	}
 
 	// Two uploads begin, and end over a second later, after another write.
@@ -194,7 +196,8 @@ func testDates(t *testing.T, a, b server) {
 		}
 	}
 	b.want(t, 412, "DELETE /dates/a", "", "If-Unmodified-Since: "+between)
-	b.want(t, 204, "DELETE /dates/a", "", "If-Unmodified-Since: "+dateOf("/dates/a"))
+	b.want(t, 412, "DELETE /dates/a", "", "If-Unmodified-Since: "+dateOf("/dates/a")) // An earlier object had that date too.
+	b.want(t, 204, "DELETE /dates/slow", "", "If-Unmodified-Since: "+dateOf("/dates/slow"))
 }
 
 // testMirrorOfAnOverwrite copies an object during its overwrite. A sync copies it again only if the source is dated later than the copy.

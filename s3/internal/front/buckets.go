@@ -64,8 +64,17 @@ func (f *front) tryToApply(request context.Context, bucket string, changes ...cl
 	if err != nil {
 		return err
 	}
+	bucket = strings.Clone(bucket)
 	for i := range changes {
 		changes[i].Key, changes[i].OnlyRunning = strings.Clone(changes[i].Key), true
+		if condition := changes[i].If; condition != nil {
+			changes[i].If = func(current *client.Object) error {
+				if current != nil {
+					current = new(f.asShown(bucket, *current))
+				}
+				return condition(current)
+			}
+		}
 	}
 	if len(changes) > 0 {
 		changes[len(changes)-1].While = callerOf(request).checkWaiting

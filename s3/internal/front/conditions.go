@@ -49,7 +49,7 @@ func standardDate(date string) string {
 func (c conditions) checkWrite(current *client.Object) error {
 	var validators *conditional.Validators
 	if current != nil {
-		validators = &conditional.Validators{ETag: current.ETag(), Modified: changedAt(current, c.IfUnmodifiedSince)}
+		validators = new(validatorsOf(current))
 	} else if c.IfMatch != "" {
 		return s3err.GetAPIError(s3err.ErrNoSuchKey) // as at Amazon, where RFC 9110 has 412
 	}
@@ -59,27 +59,26 @@ func (c conditions) checkWrite(current *client.Object) error {
 	return nil
 }
 
+func validatorsOf(o *client.Object) conditional.Validators {
+	return conditional.Validators{ETag: o.ETag(), UnchangedSince: o.UnchangedSince}
+}
+
 func (c conditions) checkRead(o *client.Object) error {
-	if since, err := http.ParseTime(c.IfModifiedSince); err == nil && o.SharesDate(since) {
-		c.IfModifiedSince = "" // The reader may have the earlier object.
-	}
-	statusBy := func(date string) int {
-		return c.CheckRead(conditional.Validators{ETag: o.ETag(), Modified: changedAt(o, date)})
-	}
-	if statusBy(c.IfUnmodifiedSince) == http.StatusPreconditionFailed {
+	switch c.CheckRead(validatorsOf(o)) {
+	case http.StatusPreconditionFailed:
 		return errConditionFailed
-	} else if statusBy(c.IfModifiedSince) == http.StatusNotModified {
+	case http.StatusNotModified:
 		return s3err.GetAPIError(s3err.ErrNotModified)
 	}
 	return nil
 }
 
-// checkSource checks the source of a copy, which is nil if it is absent.
+// checkSource checks the source of a copy.
 func (c conditions) checkSource(o *client.Object) error {
-	if o == nil {
-		return s3err.GetAPIError(s3err.ErrNoSuchKey)
-	} else if c.checkRead(o) != nil {
+	if c.checkRead(o) != nil {
 		return errConditionFailed
+	} else if since, err := http.ParseTime(c.IfModifiedSince); err == nil && c.IfNoneMatch == "" && o.Written().Unix() <= since.Unix() {
+		return errConditionFailed // Here it is a change that lets the request go on, so that must be certain.
 	}
 	return nil
 }

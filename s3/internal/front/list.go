@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -18,6 +19,12 @@ import (
 // maxPageBytes of XML end a page early, as S3 allows. versitygw sends no more than 4 MiB.
 const maxPageBytes = 3 << 20
 
+// maxPagePieces end a page early too, as their rows must be fetched: these take 12 MB.
+const maxPagePieces = 100_000
+
+// maxPassing is how long a page may take to pass over ended rows. Clients wait a minute.
+const maxPassing = 20 * time.Second
+
 // xmlBytes is the most that a key's entry in a page can take, with every byte escaped.
 func xmlBytes(key string) int { return 400 + 5*len(key) }
 
@@ -26,31 +33,44 @@ type page struct {
 	prefixes  []types.CommonPrefix
 	count     int32
 	bytes     int
+	pieces    int
 	last      string
+	passed    string // an ended key beyond last, if the page stopped there
 	truncated bool
 }
 
 // list returns a whole page of the latest version, or an error. It has no object that has ended.
-func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32) (p page, _ error) {
+// Only a listing that has tokens gets a page that is empty though keys remain: some clients that use markers take that for the end.
+func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32, hasTokens bool) (p page, _ error) {
+	began := time.Now()
 	snapshot, err := f.latest(bucket)
 	if err != nil || limit == 0 {
 		return page{}, err
 	}
 	for o, err := range snapshot.ListRunning(f.life, options) {
-		if err == nil {
+		if err == nil && o.HasEnded {
+			if time.Since(began) > maxPassing && (hasTokens || p.count > 0) {
+				p.truncated, p.passed = true, o.Key
+				return p, nil
+			} else if err := callerOf(request).checkWaiting(); err != nil {
+				return page{}, err
+			}
+			continue
+		} else if err == nil {
 			err = checkListable(request, o.Key)
 		}
 		switch {
-		case p.count == limit || p.bytes > maxPageBytes: // A page that ends just before a gap is whole, and the next one fails.
+		case p.count == limit || p.bytes > maxPageBytes || p.pieces > maxPagePieces: // A page that ends just before a gap is whole, and the next one fails.
 			p.truncated = true
 			return p, nil
 		case err != nil:
 			return page{}, f.s3Error(err)
 		case o.IsPrefix:
-			p.prefixes = append(p.prefixes, types.CommonPrefix{Prefix: &o.Key})
-		default:
+			p.prefixes = append(p.prefixes, types.CommonPrefix{Prefix: new(o.Key)})
+		default: // A pointer into o would keep all of its pieces until the page is sent.
+			p.pieces += len(o.Content.Pieces())
 			p.objects = append(p.objects, s3response.Object{
-				Key: &o.Key, ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), Size: new(o.Content.Size()), StorageClass: types.ObjectStorageClassStandard,
+				Key: new(o.Key), ETag: quoted(f.asShown(bucket, o).ETag()), LastModified: modified(o.Attributes), Size: new(o.Content.Size()), StorageClass: types.ObjectStorageClassStandard,
 			})
 		}
 		p.count, p.bytes, p.last = p.count+1, p.bytes+xmlBytes(o.Key), o.Key
@@ -74,7 +94,7 @@ func fitsXML(key string) bool {
 }
 
 func (f *front) ListObjects(request context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
-	p, err := f.list(request, *in.Bucket, client.ListOptions{Prefix: *in.Prefix, Delimiter: *in.Delimiter, After: *in.Marker}, *in.MaxKeys)
+	p, err := f.list(request, *in.Bucket, client.ListOptions{Prefix: *in.Prefix, Delimiter: *in.Delimiter, After: *in.Marker}, *in.MaxKeys, false)
 	out := s3response.ListObjectsResult{
 		Name: in.Bucket, Prefix: in.Prefix, Delimiter: backend.GetPtrFromString(*in.Delimiter), MaxKeys: in.MaxKeys,
 		Contents: p.objects, CommonPrefixes: p.prefixes, IsTruncated: &p.truncated,
@@ -85,19 +105,28 @@ func (f *front) ListObjects(request context.Context, in *s3.ListObjectsInput) (s
 	return out, err
 }
 
+// passedToken begins a token whose key was not listed, so that its folder may be yet. No base64 has it.
+const passedToken = "."
+
 func (f *front) ListObjectsV2(request context.Context, in *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
-	last, err := base64.RawURLEncoding.DecodeString(*in.ContinuationToken)
+	token, passed := strings.CutPrefix(*in.ContinuationToken, passedToken)
+	last, err := base64.RawURLEncoding.DecodeString(token)
 	if err != nil {
 		return s3response.ListObjectsV2Result{}, invalidRequest("the continuation token is not one that a listing gave")
 	}
-	after := max(*in.StartAfter, string(last))
-	p, err := f.list(request, *in.Bucket, client.ListOptions{Prefix: *in.Prefix, Delimiter: *in.Delimiter, After: after}, *in.MaxKeys)
+	options := client.ListOptions{Prefix: *in.Prefix, Delimiter: *in.Delimiter, After: max(*in.StartAfter, string(last))}
+	if passed {
+		options.After, options.From = *in.StartAfter, string(last)
+	}
+	p, err := f.list(request, *in.Bucket, options, *in.MaxKeys, true)
 	out := s3response.ListObjectsV2Result{
 		Name: in.Bucket, Prefix: in.Prefix, Delimiter: backend.GetPtrFromString(*in.Delimiter), MaxKeys: in.MaxKeys,
 		StartAfter: backend.GetPtrFromString(*in.StartAfter), ContinuationToken: backend.GetPtrFromString(*in.ContinuationToken),
 		Contents: p.objects, CommonPrefixes: p.prefixes, KeyCount: &p.count, IsTruncated: &p.truncated,
 	}
-	if p.truncated {
+	if p.passed != "" {
+		out.NextContinuationToken = new(passedToken + base64.RawURLEncoding.EncodeToString([]byte(p.passed)))
+	} else if p.truncated {
 		out.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(p.last)))
 	}
 	return out, err

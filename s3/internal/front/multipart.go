@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -66,7 +67,7 @@ func (f *front) UploadPartCopy(request context.Context, in *s3.UploadPartCopyInp
 	if err != nil {
 		return out, err
 	}
-	_, source, err := f.copySource(request, *in.CopySource)
+	bucket, source, err := f.copySource(request, *in.CopySource)
 	if err != nil {
 		return out, err
 	}
@@ -87,6 +88,9 @@ func (f *front) UploadPartCopy(request context.Context, in *s3.UploadPartCopyInp
 	p, err := f.takePart(callerOf(request), u, *in.PartNumber, sent)
 	if err != nil {
 		return out, err
+	}
+	if bucket == u.bucket && source.Key == u.key && !u.changes(source) {
+		p.ofItself.Store(&stretch{from, source.Content.Size()})
 	}
 	out.ETag, out.LastModified = quoted(p.etag), time.Now().UTC()
 	p.checksum.addTo(&out)
@@ -205,7 +209,9 @@ func (f *front) join(u *upload, in *s3.CompleteMultipartUploadInput) (client.Obj
 		return client.Object{}, u.refusal
 	}
 	parts, err := u.chosenParts(*in.UploadId, in.MultipartUpload.Parts)
-	if err == nil {
+	if err == nil && copyOntoItself(parts) {
+		err = errCopyOntoItself
+	} else if err == nil {
 		err = f.searchChosen(u, parts)
 	}
 	if err != nil {
@@ -228,6 +234,26 @@ func (f *front) join(u *upload, in *s3.CompleteMultipartUploadInput) (client.Obj
 		o.Content, err = f.storeParts(parts, u.term)
 	}
 	return o, err
+}
+
+// changes reports whether the upload asks for anything that an object lacks: to be kept for good, or some metadata.
+// aws-cli sends no metadata with a copy in parts, unless it is given some.
+func (u *upload) changes(o client.Object) bool {
+	return o.Content.IsTemporary() && !u.term.IsTemporary() || u.attributes.ContentType != "" && u.attributes.ContentType != *headersOf(o).contentType ||
+		len(u.attributes.Meta) > 0 && !maps.Equal(u.attributes.Meta, o.Meta)
+}
+
+// copyOntoItself reports whether some parts are all of their key's object, in order.
+func copyOntoItself(parts []*part) bool {
+	var at, size int64
+	for _, p := range parts {
+		source := p.ofItself.Load()
+		if source == nil || source.from != at {
+			return false
+		}
+		at, size = at+p.size, source.objectSize
+	}
+	return len(parts) > 0 && at == size
 }
 
 func (u *upload) chosenParts(id string, chosen []types.CompletedPart) (parts []*part, _ error) {

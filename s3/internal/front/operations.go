@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -59,6 +60,9 @@ const (
 
 	payloadHash, unsignedPayload = "X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD"
 )
+
+// hasLength is for the headers as they came, since fasthttp adds a length of zero.
+var hasLength = regexp.MustCompile(`(?im)^content-length *:`)
 
 // names is a list of headers or parameters, with spaces between. One that ends in * stands for all that begin so.
 type names string
@@ -135,6 +139,9 @@ func (op operation) checkHeaders(c fiber.Ctx) *s3err.APIError {
 	hash := c.Get(payloadHash, unsignedPayload)
 	if !isRead(c) && hash != unsignedPayload && c.Request().URI().QueryArgs().Has("X-Amz-Signature") {
 		return new(notImplemented(payloadHash + " with a presigned URL")) // versitygw would not check it.
+	}
+	if op.route == "PUT object" && !hasLength.Match(c.Request().Header.RawHeaders()) && !strings.HasPrefix(hash, "STREAMING-") {
+		return new(s3err.GetAPIError(s3err.ErrMissingContentLength)) // Its body would be taken for empty.
 	}
 	seen := map[string]bool{}
 	for key, value := range c.Request().Header.All() {

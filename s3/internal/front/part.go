@@ -18,6 +18,8 @@ type part struct {
 	spool    *spool // nil if it was stored as it arrived
 	isHeld   bool   // in its spool until the Complete; see [holdRoom]
 
+	ofItself atomic.Pointer[stretch] // if it was copied from its upload's own key, which the upload does not change otherwise
+
 	// Its upload's lock guards these.
 	isTended  bool // by a request that will store it if it is cleared
 	isDoubted bool // an earlier part has been replaced since it came
@@ -27,6 +29,9 @@ type part struct {
 	isStored    atomic.Bool // set once content is
 	isDiscarded atomic.Bool
 }
+
+// stretch is where a part lies in the object that it was copied from.
+type stretch struct{ from, objectSize int64 }
 
 // store does nothing if the part has been stored, or is no longer wanted.
 func (p *part) store(ctx context.Context, c *client.Client, term client.Term) error {

@@ -37,6 +37,7 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 	if err != nil {
 		return nil, o.Content, 0, err
 	}
+	o = f.asShown(*in.Bucket, o)
 	h := headersOf(o)
 	out := &s3.GetObjectOutput{
 		ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), AcceptRanges: new("bytes"), Metadata: h.user,
@@ -51,8 +52,8 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 	if err := conditions.checkRead(&o); err != nil {
 		return out, o.Content, 0, err
 	}
-	if since, err := http.ParseTime(conditions.IfModifiedSince); err == nil && !out.LastModified.After(since) {
-		out.LastModified = new(o.Written().UTC()) // `wget -N` drops an answer that is dated no later than its copy.
+	if since, err := http.ParseTime(conditions.IfModifiedSince); err == nil {
+		out.LastModified = dateAfter(o, since)
 	}
 	part := conditions.part(&o)
 	if in.PartNumber != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/ferrowood/holdfast/client"
@@ -59,8 +60,11 @@ func (f *front) copySource(request context.Context, source string) (bucket strin
 	} else if o, err = f.stat(bucket, key); err != nil {
 		return "", o, err
 	}
-	return bucket, o, conditionsOf(request, ofCopySource).checkSource(&o)
+	return bucket, o, conditionsOf(request, ofCopySource).checkSource(new(f.asShown(bucket, o)))
 }
+
+// errCopyOntoItself is Amazon's answer too. A move is a copy and a delete, so one onto the same key would otherwise leave nothing.
+var errCopyOntoItself = invalidRequest("this copies an object onto itself, and changes none of its metadata")
 
 // CopyObject gives another key the same stored bytes, and so the same ETag, checksum and end.
 // Within a bucket it copies what the source has in the version just before its own, so it undoes no other write.
@@ -71,10 +75,14 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 	}
 	conditions, result := conditionsOf(request, ofCopySource), new(s3response.CopyObjectResult)
 	algorithm, replaces := types.ChecksumAlgorithm(strings.Clone(string(in.ChecksumAlgorithm))), in.MetadataDirective == types.MetadataDirectiveReplace
+	if !replaces && bucket == *in.Bucket && first.Key == *in.Key {
+		return out, errCopyOntoItself
+	}
 	given := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}.attributes()
 
 	began := startOf(request)
 	change, within := f.writing(request, *in.Bucket, client.Object{Key: *in.Key, Content: first.Content}), bucket == *in.Bucket
+	bucket = strings.Clone(bucket)
 	if within {
 		change.From = first.Key
 	}
@@ -83,7 +91,9 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 		if !within {
 			source = &first
 		}
-		if err := conditions.checkSource(source); err != nil {
+		if source == nil {
+			return a, s3err.GetAPIError(s3err.ErrNoSuchKey)
+		} else if err := conditions.checkSource(new(f.asShown(bucket, *source))); err != nil {
 			return a, err
 		} else if algorithm != "" && algorithm != parseChecksum(source.Checksum).algorithm {
 			return a, notImplemented("a copy that changes the checksum's algorithm")
@@ -106,12 +116,14 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 	return s3response.CopyObjectOutput{CopyObjectResult: result}, nil
 }
 
-// deletion of a key that is absent succeeds, whatever its conditions: those of HTTP, and those that S3 adds.
+// deletion has the conditions of HTTP, and those that S3 adds. One that expects an object fails for a key that is absent, so of several that race one wins.
 func deletion(request context.Context, key string, more backend.ObjectDeletePreconditions) client.Change {
 	change, given := client.Change{Object: client.Object{Key: key}, Delete: true}, conditionsOf(request, "")
 	if more.IsSet() || given != (conditions{}) {
 		change.If = func(current *client.Object) error {
-			if current == nil {
+			if current == nil && (more.IsSet() || given.IfMatch != "" || given.IfUnmodifiedSince != "") {
+				return s3err.GetAPIError(s3err.ErrNoSuchKey)
+			} else if current == nil {
 				return nil
 			}
 			return cmp.Or(given.checkWrite(current), backend.EvaluateObjectDeletePreconditions(current.ETag(), current.Modified, current.Content.Size(), more))

@@ -33,8 +33,9 @@ func listRunning(s *rig.Swarm, o client.ListOptions) (keys []string, _ error) {
 	for object, err := range s.SnapshotOf("n").ListRunning(s.Context(), o) {
 		if err != nil {
 			return keys, err
+		} else if !object.HasEnded {
+			keys = append(keys, object.Key)
 		}
-		keys = append(keys, object.Key)
 	}
 	return keys, nil
 }
@@ -129,6 +130,7 @@ func TestListingsAndConditionsLeaveOutWhatHasEnded(t *testing.T) {
 			{Prefix: "c/"}:                 nil,
 			{Delimiter: "/"}:               {"b", "d/", "e/", "f/", "h"},
 			{Delimiter: "/", After: "d/"}:  {"e/", "f/", "h"},
+			{Delimiter: "/", From: "f/1"}:  {"f/", "h"},
 			{Delimiter: "/", Prefix: "f/"}: {"f/x"},
 		} {
 			if keys, err := listRunning(s, o); err != nil || !slices.Equal(keys, want) {
