@@ -30,7 +30,7 @@ func (c *Client) CheckRunning(ctx context.Context, content Content) error {
 // failure returns nil if the content's term is running.
 func (c Content) failure(state api.TermState) error {
 	if term, _ := c.Term(); state.IsPast() {
-		return api.OfTerm(term, rpc.Errorf(NotFound, "its term is past"))
+		return api.Expired(term)
 	} else if !state.IsRunning() {
 		return errTermUnknown
 	}

@@ -197,7 +197,7 @@ class Story(Teller):
         for key in files:
             statuses = [self.s3("GET", f"{SNAPSHOTS}/{key}")[0]["http"], self.load.http("GET", f"/names/{SNAPSHOTS}/{key}")[0].get("http")]
             self.expect(EXPIRED, statuses, [200, 200] if key == "kept" else [404, 410], key=key)
-            self.expect(ABSENT, self.s3("HEAD", f"{SNAPSHOTS}/{key}")[0]["http"], 200 if key == "kept" else 404, key=key)
+            self.expect(ABSENT, self.s3("GET", f"{SNAPSHOTS}/{key}", header="if-none-match: *")[0]["http"], 304 if key == "kept" else 404, key=key)
         self.expect(ABSENT, re.findall(r"<Key>(.*?)</Key>", self.must_s3("GET", SNAPSHOTS).decode()), ["kept"])
         self.expect(ABSENT, self.s3("PUT", f"{SNAPSHOTS}/copy", header=f"x-amz-copy-source: {SNAPSHOTS}/by-s3")[0]["http"], 404)
         self.expect(ABSENT, self.s3("PUT", f"{SNAPSHOTS}/by-s3", b"new", "if-none-match: *")[0]["http"], 200)

@@ -17,14 +17,19 @@ var (
 	ErrPartExpired = &rpc.Error{Code: rpc.Unavailable, Cause: "part_expired", Message: "it was stored for a term, and the keepers no longer have all of its parts"}
 )
 
+// Expired returns the [ErrExpired] of a file that was stored for a term.
+func Expired(term settings.Term) error {
+	expired := *ErrExpired
+	expired.Message = fmt.Sprintf("it has expired: it was stored for %v", term)
+	return &expired
+}
+
 // OfTerm rewords the failure to read a file that was stored for some term. No clock has a say in it.
 func OfTerm(term settings.Term, err error) error {
 	switch {
 	case !term.IsTemporary() || errors.Is(err, ErrExpired):
 	case rpc.CodeOf(err) == rpc.NotFound || errors.Is(err, ErrPartExpired):
-		expired := *ErrExpired
-		expired.Message = fmt.Sprintf("it has expired: it was stored for %v", term)
-		return &expired
+		return Expired(term)
 	case errors.Is(err, ErrCatalogLost) || errors.Is(err, ErrNoKeeper):
 		return fmt.Errorf("%w (it was stored for %v, and may have expired)", err, term)
 	}

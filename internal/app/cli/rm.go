@@ -83,7 +83,7 @@ func printRemoved(cmd *cobra.Command, name *client.Name, keys []string, version 
 		}
 	}
 	err := out.Flush()
-	fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: earlier versions keep what was removed, and it still counts against the quota. Anyone can read it in %v@%d\n", name, version-1)
+	fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: earlier versions keep what was removed, and it still counts against the quota. Anyone can read it in %v@%d. A temporary file counts against no quota, and is kept only for its term\n", name, version-1)
 	return err
 }
 

@@ -95,6 +95,11 @@ func judgeFile(f api.FileReport) verdict {
 		}
 	}
 	reason := fmt.Sprintf("%d of its %d slots are held, and any %d give it back.", held, f.N, f.K)
+	copyIs := "This copy is safe"
+	if f.Term.IsTemporary() {
+		copyIs = "This copy is temporary"
+		reason += fmt.Sprintf(" It was stored for a term of %v, and may be gone after %s.", f.Term, f.Ends.Format(time.RFC3339))
+	}
 	switch t := toneOf(held-f.K, f.N-f.K); {
 	case len(f.Roots) == 1 && (held >= f.K || f.State == api.FileRepairing):
 		return verdict{unknown, "This content ID may have other roots", "Only reading this one tells whether it is the file's, as holdfast stat does. " + reason}
@@ -109,9 +114,11 @@ func judgeFile(f api.FileReport) verdict {
 	case t == danger:
 		return verdict{t, "This file is close to loss", reason}
 	case t == healing:
-		return verdict{t, "This copy is safe, and healing", reason + unread}
+		return verdict{t, copyIs + ", and healing", reason + unread}
+	case f.Term.IsTemporary():
+		return verdict{unknown, copyIs, reason + unread}
 	}
-	return verdict{safe, "This copy is safe", reason + unread}
+	return verdict{safe, copyIs, reason + unread}
 }
 
 var hostVerdicts = map[api.Standing]verdict{

@@ -136,7 +136,7 @@ func finalMiss(cid slot.ContentID, a Answer) error {
 	case a.Loss != "":
 		return api.UnknownAfterLoss(cid, a.Loss)
 	}
-	return rpc.Errorf(rpc.NotFound, "the swarm has never acknowledged %v", cid)
+	return rpc.Errorf(rpc.NotFound, "the swarm has never acknowledged %v for good, and no term of it is running", cid)
 }
 
 // unsureMiss is the error for a file that no keeper has a location for, and that they have not denied either.

@@ -92,7 +92,9 @@ func (vf *Verifier) reportThatCounts(ctx context.Context, file Stored) (report a
 		report, err = vf.keepersReport(ctx, file.CID)
 	}
 	if err == nil && !file.counts(report.Term) {
-		return api.FileReport{}, onlyTemporary(report.Term)
+		err = onlyTemporary(report.Term)
+		vf.findEnded(ctx, []Stored{file}, func(int) *error { return &err })
+		return api.FileReport{}, err
 	}
 	return report, api.OfTerm(file.Term, err)
 }

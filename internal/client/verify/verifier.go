@@ -23,6 +23,7 @@ type Finder interface {
 	FirstPage(context.Context, slot.ContentID) locate.Answer
 	TakeLocation(context.Context, slot.ContentID, *locate.Answer) (api.Location, bool)
 	LocationsOf(context.Context, slot.ContentID) iter.Seq[api.Location]
+	Terms(context.Context, []api.TemporaryFile) ([]api.TermReport, error)
 	ReadInCrowd(read func() error) error
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"math/rand/v2"
@@ -44,8 +45,29 @@ type Stored struct {
 // else keeps a temporary copy from passing for a permanent one.
 func (f Stored) counts(term settings.Term) bool { return term == f.Term || !term.IsTemporary() }
 
+var errOnlyTemporary = &rpc.Error{Code: rpc.Unavailable, Cause: "only_temporary"}
+
 func onlyTemporary(term settings.Term) error {
-	return rpc.Errorf(rpc.Unavailable, "the only copy that was found is temporary, and does not count unless its term of %v is given, as with --keep: store it again to keep it for good", term)
+	err := *errOnlyTemporary
+	err.Message = fmt.Sprintf("the only copy that was found is temporary, and does not count unless its term of %v is given, as with --keep: store it again to keep it for good", term)
+	return &err
+}
+
+// findEnded makes each of some failures [api.ErrExpired], if its file has only copies under other terms, and the keepers say that its own is past.
+func (vf *Verifier) findEnded(ctx context.Context, files []Stored, failure func(i int) *error) {
+	var asked []api.TemporaryFile
+	var at []int
+	for i, f := range files {
+		if f.Term.IsTemporary() && errors.Is(*failure(i), errOnlyTemporary) {
+			asked, at = append(asked, api.TemporaryFile{CID: f.CID, Term: f.Term}), append(at, i)
+		}
+	}
+	reports, _ := vf.finder.Terms(ctx, asked) // Any that they have not answered for is unknown.
+	for i, r := range reports {
+		if r.State.IsPast() {
+			*failure(at[i]) = api.Expired(asked[i].Term)
+		}
+	}
 }
 
 // Verdict is what [Verifier.Verify] found of one file.
@@ -140,6 +162,7 @@ func (vf *Verifier) verifyBatch(ctx context.Context, files []Stored, depth Depth
 			}
 		}
 		if len(copies) == 0 {
+			vf.findEnded(ctx, files, func(i int) *error { return &verdicts[i].Err })
 			return verdicts
 		}
 		if vf.core.Throttle.Down != nil {

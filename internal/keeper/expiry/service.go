@@ -84,6 +84,8 @@ func (s *Service) nextStep(rec *group.Record, clock group.Instant, now time.Time
 	switch {
 	case rec.Ended == nil && rec.IsDue(clock, now):
 		return func(ctx context.Context, id group.ID) error { return s.end(ctx, id, s.Catalog.End) }
+	case rec.Ended == nil && s.hasReturned(rec, now):
+		return s.takeBackTerm
 	case rec.Ended != nil && !s.Catalog.HasEnded(rec):
 		return s.Catalog.Reopen
 	case s.Catalog.IsSpent(rec):

@@ -2,11 +2,11 @@ package report
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/report/overview"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
@@ -18,7 +18,7 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	shelvesSince := map[int64]int{} // by the date of their loss, which all of a host's share
 	var leftMS int64                // the oldest of those that is only when a holder left
 	for rec, needs := range s.repair.Needs(v) {
-		if onlyLooksLost(v, rec, needs) {
+		if overview.OnlyLooksLost(v, time.Now(), rec, needs) {
 			r.FilesPastTerm += int64(rec.Contents.Files)
 			continue
 		}
@@ -63,13 +63,6 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 		s.countUnwritten(h, r)
 	}
 	r.Moving = s.members.MovesUnderWay(v)
-}
-
-// onlyLooksLost reports whether a group that cannot be read has probably ended before, in history that the catalog has lost.
-// A host that was away has brought it back, or a backup has. It ends again within a term.
-func onlyLooksLost(v *view.View, rec *group.Record, needs []seats.Need) bool {
-	return rec.Term.IsTemporary() && (rec.RecoveredMS != 0 || v.Generation.BehindMS() != 0) && rec.IsPastTerm(time.Now()) &&
-		slices.ContainsFunc(needs, func(n seats.Need) bool { return n.Margin < 0 })
 }
 
 // slotsAtStake returns how many slots a need's seat owes, of all its group's files, and how many of them are holes. Both leave

@@ -3,6 +3,8 @@
 package main
 
 import (
+	"crypto/md5"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
@@ -228,7 +230,7 @@ func testCopyOfLostObject(t *testing.T) {
 	f := startFront(t, s.Config, holdingNothing)
 	f.want(t, 200, "PUT /b", "")
 	lost := random(200_000)
-	f.want(t, 200, "PUT /b/lost", lost)
+	f.want(t, 200, "PUT /b/lost", lost, "X-Amz-Meta-Mtime: 1")
 	u := f.begin(t, "/b/joined")
 	f.want(t, 200, "PUT "+u+"&partNumber=1", lost)
 	reports, err := s.Stat(t.Context(), client.ContentID(merkle.Sum([]byte(lost))).String())
@@ -255,6 +257,16 @@ func testCopyOfLostObject(t *testing.T) {
 	f.want(t, 503, "POST "+u, completion(partXML(1, lost))) // B2196: its hosts may be back within the grace.
 	awaitState("lost")
 	f.want(t, 400, "POST "+u, completion(partXML(1, lost)))
+
+	// B5125: rclone must not take it for the file that it is to move.
+	if shown := f.want(t, 200, "HEAD /b/lost", "").header; !strings.HasSuffix(shown.Get("ETag"), `-1"`) || shown.Get("X-Amz-Meta-Mtime") != "" {
+		t.Errorf("a lost object is shown with %v", shown)
+	}
+	var broken error
+	if strings.Contains(f.want(t, 200, "GET /b", "").body, fmt.Sprintf("%x&", md5.Sum([]byte(lost)))) {
+		broken = errors.New("it is listed with its size and MD5, which is all that rclone compares under --checksum")
+	}
+	knownbug.Shows(t, "B5125", broken)
 }
 
 // TestACompleteOutlastsItsCallersTimeout has the hosts keep the proofs waiting (B1504).

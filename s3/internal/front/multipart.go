@@ -17,7 +17,6 @@ import (
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/client"
 )
@@ -186,19 +185,8 @@ func (f *front) settle(request context.Context, u *upload) error {
 
 // checkNoneLost refuses content with a part that the keepers know is lost. One that is only unavailable fails its proofs, and may be tried again.
 func (f *front) checkNoneLost(content client.Content) error {
-	checks, ctx := errgroup.WithContext(client.WithoutRetries(f.life))
-	checks.SetLimit(32)
-	for _, piece := range content.Pieces() {
-		checks.Go(func() error {
-			report, err := f.client.QuickStat(ctx, piece.In.CID)
-			if err == nil && report.Root == piece.In.Root && report.State == "lost" {
-				return s3err.APIError{Code: "InvalidPart", Description: fmt.Sprintf("the part %v cannot be read; upload it again", piece.In.CID), HTTPStatusCode: http.StatusBadRequest}
-			}
-			return err
-		})
-	}
-	if refusal, ok := errors.AsType[s3err.APIError](checks.Wait()); ok {
-		return refusal
+	if cid, found := f.lostPiece(content); found {
+		return s3err.APIError{Code: "InvalidPart", Description: fmt.Sprintf("the part %v cannot be read; upload it again", cid), HTTPStatusCode: http.StatusBadRequest}
 	}
 	return nil // If keepers do not answer, the write will say so.
 }

@@ -37,7 +37,11 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 	if err != nil {
 		return nil, o.Content, 0, err
 	}
-	o = f.asShown(*in.Bucket, o)
+	if o = f.asShown(*in.Bucket, o); isWritersHead(request) {
+		if _, isLost := f.lostPiece(o.Content); isLost {
+			o = unmatchable(o)
+		}
+	}
 	h := headersOf(o)
 	out := &s3.GetObjectOutput{
 		ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), AcceptRanges: new("bytes"), Metadata: h.user,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"strings"
 
@@ -40,16 +39,4 @@ func tellEnd(request context.Context, content client.Content) {
 	if term, ends := content.Term(); term.IsTemporary() {
 		httpOf(request).Response.Header.Set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="keep-%v"`, ends.Format(http.TimeFormat), term))
 	}
-}
-
-// asShown returns an object as this front describes it. In a bucket with no term, a tool must not take a temporary object for
-// its own file, stored for good: `rclone move` would delete the file and send nothing. So the object shows no MD5 there, as if
-// it had come in parts, and none of the metadata by which tools know their own files.
-func (f *front) asShown(bucket string, o client.Object) client.Object {
-	if o.Content.IsTemporary() && !f.terms[bucket].IsTemporary() {
-		o.Parts, o.Meta = max(o.Parts, 1), maps.Clone(o.Meta)
-		delete(o.Meta, "mtime")
-		delete(o.Meta, "md5chksum")
-	}
-	return o
 }

@@ -38,6 +38,9 @@ func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], con
 		if needs = needs[:0]; len(rec.Faults) > 0 || slices.ContainsFunc(rec.Seats, away) {
 			needs = seats.NeedsInto(needs, rec, holder)
 		}
+		if OnlyLooksLost(v, now, rec, needs) {
+			continue
+		}
 		held := contents(rec)
 		countGroup(o, rec, int64(held.Files), needs)
 		for _, need := range needs {
@@ -51,6 +54,13 @@ func CountFiles(v *view.View, now time.Time, groups iter.Seq[*group.Record], con
 		}
 	}
 	return backlog
+}
+
+// OnlyLooksLost reports whether a group that cannot be read has probably ended before, in history that the catalog has lost.
+// A host that was away has brought it back, or a backup has. It ends again within a term.
+func OnlyLooksLost(v *view.View, now time.Time, rec *group.Record, needs []seats.Need) bool {
+	return rec.Term.IsTemporary() && (rec.RecoveredMS != 0 || v.Generation.BehindMS() != 0) && rec.IsPastTerm(now) &&
+		slices.ContainsFunc(needs, func(n seats.Need) bool { return n.Margin < 0 })
 }
 
 // countGroup adds the files of one group, whose needs are given, to o.
