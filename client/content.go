@@ -17,6 +17,8 @@ type Content struct {
 	pieces names.Pieces
 	md5    [16]byte
 	parts  int
+
+	compared comparison
 }
 
 // Join returns the bytes of some contents end to end, as an upload to S3 in parts does. It moves none of them.

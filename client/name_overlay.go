@@ -22,10 +22,11 @@ type overlay struct {
 // decide goes through some changes in order. What it returns shares their pieces, so that those are packed only once.
 func (o overlay) decide(ctx context.Context, changes []Change) (map[string]names.Edit, error) {
 	edits := map[string]names.Edit{}
-	for _, c := range changes {
+	for i, c := range changes {
 		if err := o.resolve(ctx, &c); err != nil {
 			return nil, err
 		}
+		changes[i].Content.compared = c.Content.compared
 		o.changes[c.Key], edits[c.Key] = &c, names.Edit{Row: c.row(), Pieces: c.Content.pieces.Slice(), LatestS: c.latestDateS()}
 	}
 	return edits, nil
@@ -36,7 +37,7 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 	var source *Object
 	current, err := o.object(ctx, c.Key)
 	earlierS := o.latestDateS(c.Key, current)
-	if _, inGap := errors.AsType[*Gap](err); inGap && c.If == nil && c.Describe == nil {
+	if _, inGap := errors.AsType[*Gap](err); inGap && c.If == nil && c.Describe == nil && !c.Content.IsTemporary() {
 		current, earlierS, err = nil, o.base.unknownDateS(), nil
 	}
 	if err == nil && c.From != "" {
@@ -69,9 +70,11 @@ func (o overlay) resolve(ctx context.Context, c *Change) error {
 	} else if current != nil && current.Content.Sum() != c.Content.Sum() {
 		attributes.dropSumsOf(current.Attributes)
 	}
-	err = c.setAttributes(attributes)
+	if err = c.setAttributes(attributes); err != nil {
+		return err
+	}
 	c.noteWritten(earlierS)
-	return err
+	return o.base.client.keepPermanent(ctx, c, current)
 }
 
 // latestDateS returns the latest date that a key may have had.

@@ -66,6 +66,15 @@ type uploaded struct {
 	read   time.Time      // just before its bytes were. A sync sends a file that has changed since its date in the name.
 	listed bool           // the name had just these bytes under its key
 	resent bool           // old is joined from pieces, and its bytes have been stored again as one
+
+	overPermanent atomic.Bool // it has a term, and a commit has seen permanent content of its size under its key
+}
+
+// tellStored fills in the result from what the file's key has.
+func (f *uploaded) tellStored(content client.Content) {
+	stored := content.Stored()
+	f.result.Size, f.result.CID, f.result.Root = content.Size(), stored.CID, stored.Root
+	f.result.Term, f.result.Ends = content.Term()
 }
 
 func (f *uploaded) fail(err error) { f.result = Result{Path: f.result.Path, Err: err} }
@@ -176,10 +185,8 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 	if err != nil {
 		return err
 	}
-	f.object, f.result.Size = client.Object{Key: f.result.Path, Content: content}, content.Size()
-	stored := content.Stored()
-	f.result.CID, f.result.Root = stored.CID, stored.Root
-	f.result.Term, f.result.Ends = content.Term()
+	f.object = client.Object{Key: f.result.Path, Content: content}
+	f.tellStored(content)
 	if old.Key != "" {
 		if f.old = old.Content; isOld {
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
@@ -276,6 +283,7 @@ func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 	switch version, err := p.name.Apply(ctx, changes...); {
 	case err == nil:
 		p.version = version
+		p.tellPermanent(ctx, slices.DeleteFunc(files, func(f *uploaded) bool { return !f.overPermanent.Load() }))
 	case len(files) > 1 && (err == errStale || errors.Is(err, client.ErrTooSlow) || client.CodeOf(err) == client.Denied):
 		p.apply(ctx, files[:len(files)/2])
 		p.apply(ctx, files[len(files)/2:])
@@ -289,6 +297,24 @@ func (p *publisher) apply(ctx context.Context, files []*uploaded) {
 	}
 }
 
+// tellPermanent corrects the results of the files that the latest version has for good, though they were sent with a term.
+// If that cannot be read they keep their terms, which promises less than is true.
+func (p *publisher) tellPermanent(ctx context.Context, files []*uploaded) {
+	if len(files) == 0 {
+		return
+	}
+	name, err := p.client.OpenName(fmt.Sprintf("%v@%d", p.name, p.version))
+	if err != nil {
+		return
+	}
+	version, err := name.Snapshot(ctx)
+	for i := 0; err == nil && i < len(files); i++ {
+		if now, err := version.Stat(ctx, files[i].object.Key); err == nil {
+			files[i].tellStored(now.Content)
+		}
+	}
+}
+
 // change allows a term only if the file has just been stored for one.
 func (f *uploaded) change() client.Change {
 	return client.Change{Object: f.object, Describe: f.describe, Temporary: f.result.Term.IsTemporary()}
@@ -297,6 +323,9 @@ func (f *uploaded) change() client.Change {
 // describe is [client.Change.Describe]. A file may wait long for its version, and must not then undo a store of its later bytes.
 // If those are its old bytes again, their store has left no trace in the name.
 func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error) {
+	if current != nil && !current.Content.IsTemporary() && f.object.Content.IsTemporary() && current.Content.Size() == f.object.Content.Size() {
+		f.overPermanent.Store(true)
+	}
 	if current != nil && current.Content.Sum() == f.object.Content.Sum() {
 		return current.Attributes, nil
 	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old.Sum() || f.mayHave(context.Background(), f.old)) {

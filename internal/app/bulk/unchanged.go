@@ -60,7 +60,7 @@ func (p *proofs) prove(ctx context.Context, stored client.Stored, depth client.D
 	}
 }
 
-// isWhole reports whether all slots of a pack or a piece have just been proved. If not, and there is no error, it cannot be read.
+// isWhole reports whether all slots of a pack or a piece have just been proved. If not, and there is no error, it may be lost or only out of reach.
 func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client.Depth) (bool, error) {
 	verdict, _ := p.verdicts.LoadOrStore(stored, once(func() error { return p.prove(ctx, stored, depth) }))
 	switch err := verdict.(func() error)(); {
@@ -84,10 +84,18 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 		return content, false, openErr
 	} else {
 		defer file.Close()
-		if isOld, err = p.isStoredAs(ctx, file, u, old, s.Term); err != nil || isOld && (!s.Remove || p.readsBack(ctx, old)) {
-			return old, isOld, err
+		// A packed file is compared once it has been uploaded into memory, unless that would store it for a term.
+		isPacked := len(old.Pieces()) == 1 && old.Stored() == (client.Stored{})
+		same := (!isPacked || s.Term.IsTemporary()) && u.isKeptAs(ctx, file, old)
+		if same {
+			if isOld, err = p.areWhole(ctx, old.Pieces()); err != nil || isOld && (!s.Remove || p.readsBack(ctx, old)) {
+				return old, isOld, err
+			}
+			opts = append(opts, client.WithTerm(0)) // The name would refuse these bytes with a term.
 		}
-		content, err = p.client.UploadOpened(ctx, file, opts...)
+		if content, err = p.client.UploadOpened(ctx, file, opts...); err == nil && same && u.hasChanged() {
+			err = client.ErrChanged
+		}
 	}
 	if err != nil || old.IsTemporary() || old.Sum() != content.Sum() || old.Size() != content.Size() {
 		return content, false, err
@@ -109,15 +117,17 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 	return content, isOld, err
 }
 
-// isStoredAs reports whether a file has the bytes of old, and all of its pieces are whole. One that is packed is left until it
-// has been read, unless that would store it for a term.
-func (p *proofs) isStoredAs(ctx context.Context, file *os.File, u upload, old client.Content, term client.Term) (bool, error) {
-	pieces := old.Pieces()
-	if old.IsTemporary() || u.size() != old.Size() || len(pieces) == 0 || len(pieces) == 1 && old.Stored() == (client.Stored{}) && !term.IsTemporary() {
-		return false, nil
-	} else if _, same := holds(ctx, file, old.Sum(), pieces...); !same || u.hasChanged() {
-		return false, nil
+// isKeptAs reports whether a file that is not empty has the bytes of old, and that is permanent.
+func (u upload) isKeptAs(ctx context.Context, file *os.File, old client.Content) bool {
+	if old.IsTemporary() || u.size() != old.Size() || old.Size() == 0 {
+		return false
 	}
+	_, same := holds(ctx, file, old.Sum(), old.Pieces()...)
+	return same && !u.hasChanged()
+}
+
+// areWhole is [proofs.isWhole] for all of some pieces.
+func (p *proofs) areWhole(ctx context.Context, pieces []client.Piece) (bool, error) {
 	var failure error
 	for _, piece := range pieces {
 		if whole, err := p.isWhole(ctx, piece.In, client.ProofsOnly); isUnderRepair(err) { // Another may be lost.
