@@ -65,7 +65,10 @@ func TestNoByteOfAKeyReachesAHost(t *testing.T) {
 		want(t, 1, put...)
 		secrets.wantIn(t, folder)
 		wantOnHosts(block, true)
-		want(t, done, append(put, "--exclude", "*.t[ao]*", "--exclude", "key.json")...)
+		excluding := append(put, "--exclude", "*.t[ao]*", "--exclude", "key.json")
+		want(t, 2, excluding...) // The block has gone, so that is all of the files.
+		check(t, os.WriteFile(filepath.Join(folder, "block"), []byte(block), 0o600))
+		want(t, done, excluding...)
 		secrets.wantIn(t, folder)
 		wantOnHosts(secret, false)
 		wantOnHosts("PRIVATE KEY", false)

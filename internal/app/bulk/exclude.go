@@ -3,6 +3,7 @@ package bulk
 import (
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -11,25 +12,55 @@ import (
 
 // Globs are patterns for the files and folders that a store leaves out.
 //
-// A glob matches the end of a path, a whole name at a time, so "nodekey" and "config/*.json" match at any depth. "**" is any number of names.
-// One that begins with a slash matches from the top of the folder that is stored, or a whole absolute path. One that ends with a slash matches only folders.
+// A glob matches the end of a path below the source, a whole name at a time, so "nodekey" and "config/*.json" match at any depth. "**" is
+// any number of names. One that begins with a slash matches from the top of the source. One that ends with a slash matches only folders.
+//
+// A pattern's owner means to keep something private. So where it may mean something else, nothing is stored, and the error says why.
 type Globs []glob
 
 type glob struct {
+	text        string
 	names       []string
 	fromTop     bool
 	onlyFolders bool
 }
 
-// ParseGlobs refuses a pattern that could match nothing, since its owner means to keep something private.
+var (
+	// quoted matches what stands for one character, and so can be no syntax of another tool's.
+	quoted = regexp.MustCompile(`\\[^\pL\pN]|\[(\\.|[^\]\[])+\]`)
+	// foreignSyntax has what shells, rsync, rclone and git take for syntax, and [path.Match] for plain text.
+	foreignSyntax = []struct {
+		*regexp.Regexp
+		advice string
+	}{
+		{regexp.MustCompile(`[{}|]|[@!+*?]\(|[, ]\*`), "give each alternative an --exclude of its own"},
+		{regexp.MustCompile(`\[`), "write a class as a range, such as [0-9]"},
+		{regexp.MustCompile(`(^|/)\.\.(/|$)|^~/`), "give the path below the folder that you store"},
+		{regexp.MustCompile(`[^/]\*\*|\*\*[^/]`), "** must be a whole name, as in 'data/**/*.key'"},
+		{regexp.MustCompile(`^!|^[-+] `), "a pattern can only leave files out, and takes no sign"},
+		{regexp.MustCompile(`^\^|\$$|\\`), "it is no regular expression, and folders are divided by /"},
+		{regexp.MustCompile(`^[\s'"]|[\s'"]$`), "it has a space or a quote at one end"},
+	}
+)
+
+// ParseGlobs refuses a pattern that it does not understand.
 func ParseGlobs(patterns []string) (Globs, error) {
 	var globs Globs
 	for _, pattern := range patterns {
 		slashed := filepath.ToSlash(pattern)
-		g := glob{namesIn(slashed), strings.HasPrefix(slashed, "/"), strings.HasSuffix(slashed, "/")}
-		for i, name := range g.names {
-			g.names[i] = strings.ReplaceAll(name, "[!", "[^") // as a shell has it
+		bare := quoted.ReplaceAllString(slashed, "x")
+		for _, syntax := range foreignSyntax {
+			if syntax.MatchString(bare) {
+				return nil, rpc.Errorf(rpc.Usage, "--exclude %q is not understood: %s. To match such a character itself, put it in brackets", pattern, syntax.advice)
+			}
 		}
+		slashed = quoted.ReplaceAllStringFunc(slashed, func(one string) string {
+			if class, negated := strings.CutPrefix(one, "[!"); negated { // as a shell has it
+				return "[^" + class
+			}
+			return one
+		})
+		g := glob{pattern, namesIn(slashed), strings.HasPrefix(slashed, "/"), strings.HasSuffix(slashed, "/")}
 		if len(g.names) == 0 || slices.ContainsFunc(g.names, func(name string) bool { _, err := path.Match(name, ""); return err != nil }) {
 			return nil, rpc.Errorf(rpc.Usage, "--exclude %q is not a pattern such as '*.key' or 'config/'", pattern)
 		}
@@ -38,27 +69,75 @@ func ParseGlobs(patterns []string) (Globs, error) {
 	return globs, nil
 }
 
-func namesIn(slashed string) []string {
-	return slices.DeleteFunc(strings.Split(slashed, "/"), func(name string) bool { return name == "" || name == "." })
+func namesIn(path string) []string {
+	return slices.DeleteFunc(strings.Split(filepath.ToSlash(path), "/"), func(name string) bool { return name == "" || name == "." })
 }
 
-// match takes a file's path as it is opened, and its name within the folder that is stored, if it is in one.
-func (globs Globs) match(filePath, name string, isFolder bool) bool {
-	if len(globs) == 0 {
-		return false
-	}
-	whole := namesIn(filepath.ToSlash(filePath))
-	return slices.ContainsFunc(globs, func(g glob) bool {
-		switch {
-		case g.onlyFolders && !isFolder:
-			return false
-		case g.fromTop:
-			absolute, _ := filepath.Abs(filePath)
-			return matchNames(g.names, namesIn(name)) || matchNames(g.names, namesIn(filepath.ToSlash(absolute)))
-		}
-		return matchNames(append([]string{"**"}, g.names...), whole)
-	})
+// match takes a path below the source.
+func (globs Globs) match(name string, isFolder bool) bool {
+	return slices.ContainsFunc(globs, func(g glob) bool { return g.match(namesIn(name), isFolder) })
 }
+
+func (g glob) match(names []string, isFolder bool) bool {
+	if g.onlyFolders && !isFolder {
+		return false
+	} else if g.fromTop {
+		return matchNames(g.names, names)
+	}
+	return matchNames(append([]string{"**"}, g.names...), names)
+}
+
+// above returns the names that lead to a source, as a pattern that is written from outside it would have them.
+func (g glob) above(source string) []string {
+	if absolute, err := filepath.Abs(source); err == nil && g.fromTop {
+		source = absolute
+	}
+	return namesIn(source)
+}
+
+// checkSource refuses an argument that a pattern names, as when a shell has expanded "node/*". A pattern such as "cache/**" does
+// not name each folder that lies in some "cache".
+func (globs Globs) checkSource(source string, isFolder bool) error {
+	for _, g := range globs {
+		names := g.above(source)
+		if isFolder && (len(names) == 0 || filepath.Base(source) == ".") {
+			continue
+		} else if isFolder && len(g.names) > 1 && strings.Trim(g.names[len(g.names)-1], "*") == "" {
+			g.names = g.names[:len(g.names)-1]
+		}
+		if g.match(names, isFolder) || !isFolder && g.match(namesIn(source), false) {
+			return rpc.Errorf(rpc.Usage, "it is not stored, since --exclude %q matches this argument itself. Leave the argument out, or give a folder as FOLDER/. to store what is in it", g.text)
+		}
+	}
+	return nil
+}
+
+// writtenFromAbove returns the patterns that may reach into a folder from above it, as "node/config" does into "node".
+func (globs Globs) writtenFromAbove(source string) (reaching []reachingGlob) {
+	for _, g := range globs {
+		if above := g.above(source); len(g.names) > 1 && !(glob{names: g.names, fromTop: g.fromTop}).match(above, true) {
+			reaching = append(reaching, reachingGlob{g, slices.Clip(above)})
+		}
+	}
+	return reaching
+}
+
+type reachingGlob struct {
+	glob
+	source []string
+}
+
+// checkNotMeant refuses a path that no pattern leaves out, if one would do so with the folders above the source.
+func checkNotMeant(globs []reachingGlob, name string, isFolder bool) error {
+	for _, g := range globs {
+		if g.match(append(g.source, namesIn(name)...), isFolder) {
+			return rpc.Errorf(rpc.Usage, "it is not stored, since --exclude %q may be meant for it. A pattern matches only below the folder that you store: write %q", g.text, "/"+name)
+		}
+	}
+	return nil
+}
+
+var errAllExcluded = rpc.Errorf(rpc.Usage, "--exclude leaves out all that is in this folder")
 
 func matchNames(patterns, names []string) bool {
 	if len(patterns) == 0 {

@@ -52,7 +52,7 @@ func (s *Store) Mirror(ctx context.Context, c *client.Client, name *client.Name,
 	}
 	if err != nil {
 		return nil, 0, err
-	} else if len(m.staged) == 0 && !m.sawUnchanged && len(removed) > 0 {
+	} else if len(m.staged) == 0 && !m.sawUnchanged {
 		return nil, 0, errNothingToMirror(paths[0])
 	}
 	if version = base.Version(); m.changed || len(removed) > 0 || !p.isStillAt(ctx, base) {

@@ -39,11 +39,10 @@ func (s *Store) planMirror(ctx context.Context, base *client.Snapshot, folders [
 	}
 	slices.SortFunc(files, func(a, b *entry) int { return strings.Compare(a.name, b.name) })
 	disk := onDisk{files: files, exclude: s.Exclude}
-	bare := disk.noteFolders(folders)
-	gone, err := UntilDeadline(ctx, func() ([]string, error) { return disk.lacking(ctx, base, s.publisher.folder) })
-	if err == nil && len(gone) > 0 && bare != "" {
-		err = errNothingToMirror(bare)
+	if bare := disk.noteFolders(folders); bare != "" {
+		return nil, nil, errNothingToMirror(bare)
 	}
+	gone, err := UntilDeadline(ctx, func() ([]string, error) { return disk.lacking(ctx, base, s.publisher.folder) })
 	return files, gone, err
 }
 
@@ -108,7 +107,7 @@ func (d *onDisk) passesOver(name string) bool {
 		if at, found := d.search(step); found && errors.Is(d.files[at].err(), errNotFollowed) {
 			return true
 		} else if slices.ContainsFunc(d.folders, func(w *walked) bool {
-			return slices.Contains(w.skipped, step) || d.exclude.match(within(w.path, step), step, step != name)
+			return slices.Contains(w.skipped, step) || d.exclude.match(step, step != name)
 		}) {
 			return true
 		}

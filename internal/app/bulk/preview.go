@@ -48,7 +48,7 @@ func (v Preview) Publish(ctx context.Context, name *client.Name, folder string, 
 	switch good, fatal := v.tryAll(ctx, files); {
 	case fatal != nil:
 		return fatal
-	case !good && len(gone) > 0:
+	case !good:
 		return errNothingToMirror(paths[0])
 	}
 	for _, key := range gone {

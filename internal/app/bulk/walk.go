@@ -25,6 +25,9 @@ type walked struct {
 	info      fs.FileInfo
 	skipped   []string             // the names of which [Store.Skipped] was told
 	empty     map[string]time.Time // the folders in it that gave no entry, and when each last changed
+
+	reaching []reachingGlob
+	excluded bool // something in it is
 }
 
 // uploadOf returns all that is known of an entry's file now.
@@ -76,18 +79,23 @@ func (s *Store) expand(ctx context.Context, path string) []*entry {
 	} else if err == nil && (info.IsDir() || s.resemblesExcepted(info)) {
 		err = s.CheckSpelling(path)
 	}
-	if err == nil && s.Exclude.match(path, "", info.IsDir()) {
-		return nil
-	} else if err == nil && s.excepts(info) {
+	if err == nil && !s.excepts(info) {
+		err = s.Exclude.checkSource(path, info.IsDir())
+	}
+	if err == nil && s.excepts(info) {
 		s.Skipped(path)
 		return nil
 	} else if err == nil && info.IsDir() {
-		return s.walk(ctx, &walked{path: path, tag: folderTag(path), info: info, empty: map[string]time.Time{}}, path, "", nil)
+		top := &walked{path: path, tag: folderTag(path), info: info, empty: map[string]time.Time{}, reaching: s.Exclude.writtenFromAbove(path)}
+		if found := s.walk(ctx, top, path, "", nil); len(found) > 0 || !top.excluded {
+			return found
+		}
+		err = errAllExcluded
 	}
 	u := &upload{path: path, name: listName(path), info: info, err: err, tally: s.Progress.add()}
 	if err == nil {
 		u.tally.setSize(info.Size())
-	} else if info == nil { // It may be a folder.
+	} else if info == nil || info.IsDir() { // It may be a folder.
 		u.origin.Unread = folderTag(path) + "/"
 	}
 	if !isDescriptor(path) { // That cannot be replaced, and on some systems it is not the same once it is open.
@@ -110,8 +118,14 @@ func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, fo
 	for i, file := range listed {
 		listed[i] = nil // A folder may have a million.
 		path, name := within(folder, file.Name()), prefix+file.Name()
-		switch info, err := file.Info(); {
-		case s.Exclude.match(path, name, file.IsDir()):
+		info, err := file.Info()
+		switch meant := checkNotMeant(top.reaching, name, file.IsDir()); {
+		case s.Exclude.match(name, file.IsDir()):
+			top.excluded = true
+		case meant != nil:
+			if found = append(found, failure(path, name, meant)); file.IsDir() {
+				found[len(found)-1].full.origin.Unread = top.tag + "/" + name + "/"
+			}
 		case file.IsDir():
 			before := len(found)
 			if found = s.walk(ctx, top, path, name+"/", found); len(found) == before && err == nil {

@@ -293,3 +293,14 @@ func TestALostFileHoldsUpNoLaterBatchOfARestore(t *testing.T) {
 		}
 	})
 }
+
+func TestAMirrorOfAnEmptySourceMakesNoName(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := rig.NewSwarm(t)
+		for _, files := range []rig.Contents{{}, {"key": keyFile}, {"a.tmp": "1"}} {
+			if m := mirror(s, t.Context(), nil, []string{"*.tmp"}, folderOf(s, files)); client.CodeOf(m.err) != client.Usage || m.version != 0 {
+				t.Errorf("with %d files the mirror gave %+v", len(files), m)
+			}
+		}
+	})
+}
