@@ -12,7 +12,7 @@ A pattern was matched against the path as it was typed, and an argument that mat
 Patterns match only below the source, and other tools' syntax is refused. An argument that a pattern names, or leaves nothing of, fails with exit 2. So does a mirror with no file to store.
 
 That alone would have published what `--exclude node/config node` or an absolute pattern had left out until now. So a path that a pattern would match only with the folders above the source fails with exit 2, and the error gives the pattern to write.
-A folder's own name counts as the argument, since `put --exclude config/ node/*` must not store `node/config`.
+A folder's own name counts as the argument, since `put --exclude config/ node/*` must not store `node/config`. But `--exclude '.*' ~/.bitcoin` stores the folder: a wildcard cannot be meant for the only argument.
 
 ## What it costs
 A job whose folder at times has only excluded files now exits 2 then.

@@ -95,12 +95,12 @@ func (g glob) above(source string) []string {
 	return namesIn(source)
 }
 
-// checkSource refuses an argument that a pattern names, as when a shell has expanded "node/*". A pattern such as "cache/**" does
-// not name each folder that lies in some "cache".
-func (globs Globs) checkSource(source string, isFolder bool) error {
+// checkSource refuses an argument that a pattern names, as when a shell has expanded "node/*". But "cache/**" does not name each
+// folder that lies in some "cache", and ".*" cannot be meant for "~/.bitcoin" if that is all there is to store.
+func (globs Globs) checkSource(source string, isFolder, isAlone bool) error {
 	for _, g := range globs {
 		names := g.above(source)
-		if isFolder && (len(names) == 0 || filepath.Base(source) == ".") {
+		if isFolder && (len(names) == 0 || filepath.Base(source) == "." || isAlone && len(g.names) == 1 && strings.ContainsAny(g.names[0], "*?[")) {
 			continue
 		} else if isFolder && len(g.names) > 1 && strings.Trim(g.names[len(g.names)-1], "*") == "" {
 			g.names = g.names[:len(g.names)-1]

@@ -63,13 +63,13 @@ func (s *Store) find(ctx context.Context, paths []string) []*entry {
 	s.restoreNamesBeside(paths)
 	byArgument := make([][]*entry, len(paths))
 	for i, path := range paths {
-		byArgument[i] = s.expand(ctx, path)
+		byArgument[i] = s.expand(ctx, path, len(paths) == 1)
 	}
 	return s.restorable(byArgument)
 }
 
 // expand returns the files that an argument stands for.
-func (s *Store) expand(ctx context.Context, path string) []*entry {
+func (s *Store) expand(ctx context.Context, path string, isAlone bool) []*entry {
 	if path == Stdin {
 		return []*entry{{name: path, full: &upload{path: path, name: path, err: s.checkStdin(), tally: s.Progress.add()}}}
 	}
@@ -80,7 +80,7 @@ func (s *Store) expand(ctx context.Context, path string) []*entry {
 		err = s.CheckSpelling(path)
 	}
 	if err == nil && !s.excepts(info) {
-		err = s.Exclude.checkSource(path, info.IsDir())
+		err = s.Exclude.checkSource(path, info.IsDir(), isAlone)
 	}
 	if err == nil && s.excepts(info) {
 		s.Skipped(path)
