@@ -6,10 +6,11 @@ import (
 )
 
 // ErrSecret matches the error for a file that is a private key, a wallet or one of Holdfast's own secrets, or a plain tar with
-// one among its members. No byte of the secret has been sent. docs/secrets.md says what is known, and what is not searched.
+// one among its members, and for any file that has this client's own key or S3 secret in it. No byte of the secret has been sent.
+// docs/secrets.md says what is known, and what is not searched.
 var ErrSecret error = upload.ErrSecret
 
-// WithSecretsAllowed turns off the search that gives [ErrSecret], which costs next to nothing. It is off because nothing that is
+// WithSecretsAllowed turns off the search that gives [ErrSecret], which reads a file once more. It is off because nothing that is
 // stored can be taken back. Turn it on to publish keys on purpose, such as a test network's. See journal/keeping-secrets-out.md.
 func WithSecretsAllowed(allowed bool) Option { return func(o *options) { o.AllowSecrets = allowed } }
 
@@ -23,8 +24,11 @@ func WithoutSearch() PutOption { return func(o *putOptions) { o.Searched = true 
 // of its bytes is undecided. Pass its errors through [Refusal].
 type SecretSearch = secrets.Search
 
-// SecretWindow is the most bytes of a [SecretSearch] that are undecided. So many of a file's first bytes clear it, unless it is a tar.
+// SecretWindow is the most bytes of a [SecretSearch] that are undecided. So many of a file's first bytes show its kind, unless it is a tar.
 const SecretWindow = secrets.Window
+
+// SecretSeam is how many of the last bytes of a [SecretSearch] are always undecided, since the client's own key could begin in them.
+const SecretSeam = secrets.Seam
 
 // NewSecretSearch begins the search of a file. If the client allows secrets, the search is clear from the start.
 func (c *Client) NewSecretSearch(path string) *SecretSearch {

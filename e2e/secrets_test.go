@@ -37,7 +37,7 @@ func TestNoByteOfAKeyReachesAHost(t *testing.T) {
 	operator, err := os.ReadFile(d.Config)
 	check(t, err)
 
-	for _, input := range []string{key, archive.String(), string(operator)} {
+	for _, input := range []string{key, archive.String(), string(operator), "\x00a block with a copy of " + string(operator)} {
 		for _, args := range [][]string{{"-"}, {"--name", "piped/a", "-"}} {
 			put := exec.CommandContext(t.Context(), holdfast, append([]string{"put", "--config", d.Config}, args...)...)
 			put.Stdin = strings.NewReader(input)

@@ -27,7 +27,7 @@ func objectKind(text []byte) string {
 		switch string(f.key) {
 		case "priv_key": // Tendermint and CometBFT
 			return nodeKey
-		case "private_key", "privateKey", "PrivateKey", "privKey", "secret_key", "secretKey": // NEAR, Tezos, Filecoin, holdfast-s3
+		case "private_key", "privateKey", "PrivateKey", "privKey", "secret_key", "secretKey", "SecretAccessKey": // NEAR, Tezos, Filecoin, holdfast-s3, aws-cli
 			return privateKey
 		case "mnemonic":
 			return keystore

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -34,7 +35,7 @@ func needsWindow(block []byte) bool {
 type fileName struct{ folder, base string }
 
 func nameOf(filePath string) fileName {
-	folder, base := path.Split(filePath)
+	folder, base := path.Split(path.Clean(filePath))
 	return fileName{strings.ToLower(path.Base(folder)), strings.ToLower(base)}
 }
 
@@ -54,21 +55,38 @@ func (n fileName) has(words ...string) bool {
 	return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(n.base, word) })
 }
 
+var (
+	// publicKey matches the words by which a name says that a key is public. A "pub" elsewhere may be a publisher's, or a public node's.
+	publicKey = regexp.MustCompile(`(^|[^a-z])pub(lic)?[-_. ]?key|pubkey|publickey|key[-_.]pub(lic)?($|\.)`)
+	// digestEnding matches a digest's extension, before any that says that it is text.
+	digestEnding = regexp.MustCompile(`\.((sha\d*|sha3-256|b3|blake3|check)(sum)?|sum|digest|hash)(\.txt|\.hex)?$`)
+)
+
 // saysKey is for bytes that could be a key or anything else.
 func (n fileName) saysKey() bool {
-	return n.has("key", "secret", "priv", "jwt", "seed", "mnemonic") && !n.has("pub") && !n.endsAsDigest() || n.folder == "keystore"
+	rest := fileName{base: publicKey.ReplaceAllString(n.base, " ")}
+	return rest.has("key", "secret", "priv", "jwt", "seed", "mnemonic", "signer") && path.Ext(n.base) != ".pub" && !digestEnding.MatchString(n.base) || n.folder == "keystore"
 }
 
-func (n fileName) endsAsDigest() bool {
-	return slices.Contains([]string{".sha256", ".sha256sum", ".sha3", ".sha512", ".b3", ".blake3", ".sum", ".checksum", ".digest", ".hash"}, path.Ext(n.base))
+// saysPublic is for 64 hex digits. It counts only if the name does not say key.
+func (n fileName) saysPublic() bool {
+	return digestEnding.MatchString(n.base) || n.has("sha256", "checksum", "checkpoint", "digest", "hash", "_root", "-root") || path.Ext(n.base) == ".pub" || publicKey.MatchString(n.base)
 }
 
-func (n fileName) saysDigest() bool {
-	return n.endsAsDigest() || n.has("sha256", "checksum", "checkpoint", "digest", "hash", "pub")
+// MoreTelling returns the one by which to judge a file that has two paths, as through a link. It prefers the first.
+func MoreTelling(first, second string) string {
+	rank := func(filePath string) int {
+		n := nameOf(filePath)
+		return slices.Index([]bool{n.kind() != "", n.saysKey(), n.saysOwnText(), true}, true)
+	}
+	if rank(second) < rank(first) {
+		return second
+	}
+	return first
 }
 
 // saysOwnText reports whether the file is of a kind that people write, and that no chain keeps its history in.
 func (n fileName) saysOwnText() bool {
-	return slices.Contains([]string{".sh", ".ps1", ".bat", ".service", ".env", ".toml", ".conf", ".cfg", ".ini", ".pem", ".key", ".md", ".eml"}, path.Ext(n.base)) ||
+	return slices.Contains([]string{".sh", ".ps1", ".bat", ".service", ".env", ".toml", ".conf", ".cfg", ".s3cfg", ".ini", ".pem", ".key", ".md", ".eml"}, path.Ext(n.base)) ||
 		n.has("invit", "readme", "note.txt", "notes.txt", "mail.txt", "docker", "compose.y", "sh_history", "identity.yaml", "private-keys.yaml") // The last two are Aptos's.
 }

@@ -14,26 +14,34 @@ type reader struct {
 
 func (r *reader) Read(p []byte) (int, error) {
 	for len(p) > 0 {
-		if cleared := len(r.held) - r.search.Undecided(); cleared > 0 && r.search.found == nil {
+		if cleared := r.clearedOf(len(r.held)); cleared > 0 {
 			n := copy(p, r.held[:cleared])
 			r.held = r.held[n:]
 			return n, nil
 		} else if r.err != nil {
 			return 0, r.err
+		} else if len(r.held) > min(len(p)-1, blockSize) {
+			// Bytes that follow these must be copied, so no more are read than it takes to decide.
+			n := r.searchNext(p[:min(len(p), max(r.search.want-len(r.search.got), Seam))])
+			r.held = append(r.held, p[:n]...)
+			continue
 		}
-		// Bytes that follow held ones must be copied, so no more are read than it takes to decide.
-		room := p
-		if len(r.held) > 0 {
-			room = p[:min(len(p), r.search.want-len(r.search.got))]
-		}
-		n := r.searchNext(room)
-		if cleared := n - r.search.Undecided(); len(r.held) == 0 && cleared > 0 && r.search.found == nil {
-			r.held = append(r.held, p[cleared:n]...)
+		n := copy(p, r.held)
+		n += r.searchNext(p[n:])
+		cleared := r.clearedOf(n)
+		if r.held = append(r.held[:0], p[cleared:n]...); cleared > 0 {
 			return cleared, nil
 		}
-		r.held = append(r.held, p[:n]...)
 	}
 	return 0, nil
+}
+
+// clearedOf returns how many of the last n bytes that were searched may be published.
+func (r *reader) clearedOf(n int) int {
+	if r.search.found != nil {
+		return 0
+	}
+	return max(n-r.search.Undecided(), 0)
 }
 
 func (r *reader) searchNext(p []byte) (n int) {

@@ -9,6 +9,9 @@ import (
 // Window is how many of a file's first bytes are judged. No more than that are ever undecided.
 const Window = 64 << 10
 
+// readSize bytes are read at a time from a file that is searched throughout. They are still in the core's cache when they are searched.
+const readSize = 256 << 10
+
 // Search follows one file through its bytes, in order. It is a run of *stretches*: the file's start, and then, if that is a
 // tar's header, each header and each member's start. A stretch is collected and judged, and what lies between two is passed over.
 //
@@ -23,6 +26,9 @@ type Search struct {
 	ends  []int64 // of the members that are tars themselves, and that the stretch is in
 	tar   tarState
 	found *Found
+
+	own  *Own   // nil if there are none to look for, or the file has ended
+	tail []byte // the last [Seam] bytes, in which one of those may begin
 }
 
 // stage is what the next stretch is.
@@ -41,19 +47,32 @@ const (
 // NewSearch begins a search. The name has slashes, and is empty if the file has none.
 func NewSearch(name string) *Search { return &Search{stage: fileStart, name: name, want: blockSize} }
 
+// With has a new search also look through all of the file for a client's own secrets, unless those are nil. It returns s.
+func (s *Search) With(own *Own) *Search {
+	s.own = own
+	return s
+}
+
 // Clone returns a search that goes on from the same place.
 func (s *Search) Clone() *Search {
 	clone := *s
-	clone.got, clone.ends = slices.Clone(s.got), slices.Clone(s.ends)
+	clone.got, clone.ends, clone.tail = slices.Clone(s.got), slices.Clone(s.ends), slices.Clone(s.tail)
 	return &clone
 }
 
 // IsClear reports whether the file is no secret, whatever bytes follow.
-func (s *Search) IsClear() bool { return s.stage == over && s.found == nil }
+func (s *Search) IsClear() bool { return s.NeedsOnlySeams() && s.own == nil }
+
+// NeedsOnlySeams reports whether the file's kind is no secret, whatever bytes follow. A piece that some search
+// has been through may then be written as just its first and last [Seam] bytes.
+func (s *Search) NeedsOnlySeams() bool { return s.stage == over && s.found == nil }
 
 // Undecided returns how many of the last bytes written may yet prove to be a secret's. Those before them may be published,
 // unless there has been an error.
-func (s *Search) Undecided() int {
+func (s *Search) Undecided() int { return max(s.unjudged(), len(s.tail)) }
+
+// unjudged returns how many bytes have been collected of the start of a file or member.
+func (s *Search) unjudged() int {
 	if s.stage == fileStart || s.stage == memberStart {
 		return len(s.got)
 	}
@@ -71,19 +90,27 @@ func (s *Search) Write(p []byte) (int, error) {
 			s.judgeStretch()
 		}
 	}
+	if s.own != nil && s.found == nil {
+		s.lookForOwn(p)
+	}
 	return len(p), s.err()
 }
 
-// WriteFrom is [Search.Write] for the first size bytes of r. It reads only those that are to be judged.
+// WriteFrom is [Search.Write] for the first size bytes of r. It reads only those that are to be judged, unless it looks for [Own] secrets.
 func (s *Search) WriteFrom(r io.ReaderAt, size int64) error {
 	var buffer []byte
-	for at := int64(0); s.stage != over; {
+	for at := int64(0); s.found == nil && !s.IsClear(); {
 		skipped := min(s.skip, size-at)
+		if s.own != nil {
+			skipped = 0
+		}
 		if s.skip, s.at, at = s.skip-skipped, s.at+skipped, at+skipped; at == size {
 			break
 		}
 		length := int64(s.want - len(s.got))
-		if s.stage != fileStart {
+		if s.own != nil {
+			length = readSize
+		} else if s.stage != fileStart {
 			length = max(length, 16*blockSize) // One read then has a header and its member's start, or several small members.
 		}
 		length = min(length, size-at)
@@ -99,9 +126,10 @@ func (s *Search) WriteFrom(r io.ReaderAt, size int64) error {
 
 // End judges what is undecided, now that the file has no more bytes. Its only error is a [*Found].
 func (s *Search) End() error {
-	if s.Undecided() > 0 {
+	if s.unjudged() > 0 {
 		s.judgeStart()
 	}
+	s.own, s.tail = nil, nil
 	s.expect(over, 0, 0)
 	return s.err()
 }

@@ -33,8 +33,8 @@ type tarState struct {
 // beginsTar reports whether a file's first block is a tar's header. A stranger may have chosen a block's bytes from some offset on,
 // magic and checksum included, but not the first, which are the chain's own. In a tar those are a name, padded with zeros.
 func beginsTar(block []byte) bool {
-	// A V7 header has no magic, and nor has the label that GNU tar puts first.
-	if magic := block[257:265]; string(magic) != "ustar\x0000" && string(magic) != "ustar  \x00" && !isZeros(magic) {
+	// A V7 header has no magic, and nor has the label that GNU tar puts first. Programs differ in what follows the letters.
+	if magic := block[257:265]; !hasPrefix(magic, "ustar") && !isZeros(magic) {
 		return false
 	}
 	name, padding, _ := bytes.Cut(block[:100], []byte{0})

@@ -51,6 +51,8 @@ func textKind(name fileName, text []byte) string {
 		return objectKind(body)
 	case hasPrefix(statement, keyOpenings...):
 		return privateKey
+	case hasPrefix(statement, keyringOpening) && !name.has(".address"): // Such a file has only a key's name.
+		return keystore
 	case bytes.Contains(comments, []byte("#!/")), hasPrefix(statement, ownOpenings...), name.saysOwnText(), beginsSettings(statement), beginsLetter(statement):
 		return cmp.Or(wordKind(name, body), kindWithin(text))
 	}
@@ -67,7 +69,7 @@ func cutLine(text []byte) (line, rest []byte) {
 func skipComments(text []byte) []byte {
 	for {
 		switch text = bytes.TrimSpace(text); {
-		case hasPrefix(text, "#", "//", ";", "-- ", "```"): // The last is Markdown's fence, as a paste may have.
+		case hasPrefix(text, "#", "//", ";", "-- ", "```", "~~~"): // The last two are Markdown's fences, as a paste may have.
 			_, text = cutLine(text)
 		case hasPrefix(text, "/*"):
 			_, text, _ = bytes.Cut(text, []byte("*/"))
@@ -81,12 +83,15 @@ var (
 	// keyOpenings begin the keys of PuTTY, ssh.com, age, Tor as Bitcoin keeps it, a private IPFS network, and Lotus as it exports them.
 	keyOpenings = []string{
 		"PuTTY-User-Key-File-", "---- BEGIN SSH2 ENCRYPTED PRIVATE KEY", "AGE-SECRET-KEY-1", "ED25519-V3:", "/key/swarm/psk/",
-		"Private-Key:", "RSA Private-Key:", "ED25519 Private-Key:", "X25519 Private-Key:", // as OpenSSL prints them
+		"Private-Key:", "RSA Private-Key:", "ED25519 Private-Key:", "X25519 Private-Key:", "ED448 Private-Key:", "X448 Private-Key:", // as OpenSSL prints them
 		hex.EncodeToString([]byte(`{"Type":"bls","PrivateKey"`)), hex.EncodeToString([]byte(`{"Type":"secp256k1","PrivateKey"`)),
+		hex.EncodeToString([]byte(`{"Type":"delegated","PrivateKey"`)),
 	}
+	// keyringOpening begins each file of a Cosmos keyring, which a tar may have without its folder.
+	keyringOpening = base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"PBES2-HS256+A128KW","created":"`))
 	// ownOpenings begin files that have nothing of a stranger's, and so are searched within.
 	ownOpenings = []string{
-		"-----BEGIN ", "Bag Attributes", "Key Attributes", "subject=", "Certificate:", // PEM, as OpenSSL writes it
+		"-----BEGIN ", "Bag Attributes", "Key Attributes", "subject=", "Certificate:", "EC-Parameters:", "ASN1 OID:", // PEM, as OpenSSL writes it
 		"Key: (", // gpg-agent
 		"holdfast1:", "holdfast ", "key = '''", `key = """`, "export ",
 	}
@@ -111,22 +116,28 @@ func beginsLetter(statement []byte) bool {
 	return mailOpening.Match(statement) || noteOpening.Match(statement)
 }
 
+// isSetTo is what lies between a setting and its value in INI, TOML, YAML, JSON or a command.
+const isSetTo = `["']?[ \t]*[=: \t][ \t]*["']?`
+
 var (
 	armouredKey = regexp.MustCompile(`-----BEGIN [A-Z0-9 ]*(PRIVATE KEY|SECRET KEY)( BLOCK)?-----`)
 	agentKey    = regexp.MustCompile(`Key: \((protected-)?private-key`)
 	// A setting counts only with a value of the right form, so that a guide or a template passes.
-	awsSetting     = regexp.MustCompile(`(SECRET_ACCESS_KEY|secret_access_key) *= *["']?[\w/+]{40}`)
-	stellarSetting = regexp.MustCompile(`NODE_SEED *= *"S[A-Z2-7]{55}`)
-	keySetting     = regexp.MustCompile(`(PRIVATE_KEY|private_key|JWT_SECRET) *[=:] *["']?(0x)?[0-9a-fA-F]{64}`)
+	stellarSetting = regexp.MustCompile(`NODE_SEED` + isSetTo + `S[A-Z2-7]{55}`)
+	// secretSettings are for lower case. Each has a fixed start, which makes a regexp a hundred times as fast.
+	secretSettings = []*regexp.Regexp{
+		regexp.MustCompile(`secret[_.-]?(access[_.-]?)?key` + isSetTo + `[\w/+]{40}`),
+		regexp.MustCompile(`private[_-]?key` + isSetTo + `(0x)?[0-9a-f]{64}`),
+		regexp.MustCompile(`jwt[_-]?secret` + isSetTo + `(0x)?[0-9a-f]{64}`),
+	}
 	// invitationWord matches an invitation within other text, such as a command, even if it has been wrapped.
 	invitationWord = regexp.MustCompile(`holdfast1:([\w\s-]+)\.`)
 )
 
 // kindWithin searches all of a text that its owner wrote.
 func kindWithin(text []byte) string {
-	has := func(word string) bool { return bytes.Contains(text, []byte(word)) } // A hundred times as fast as a regexp with no fixed start.
 	switch isKey := armouredKey.Match(text); {
-	case isKey && has("-----BEGIN HOLDFAST NETWORK-----"):
+	case isKey && bytes.Contains(text, []byte("-----BEGIN HOLDFAST NETWORK-----")):
 		return holdfastKey
 	case isKey, agentKey.Match(text):
 		return privateKey
@@ -134,7 +145,8 @@ func kindWithin(text []byte) string {
 		return invitation
 	case stellarSetting.Match(text):
 		return nodeKey
-	case (has("_KEY") || has("_key") || has("_SECRET")) && (awsSetting.Match(text) || keySetting.Match(text)):
+	}
+	if lower := bytes.ToLower(text); slices.ContainsFunc(secretSettings, func(setting *regexp.Regexp) bool { return setting.Match(lower) }) {
 		return credentials
 	}
 	return ""
@@ -152,9 +164,9 @@ func isPrivateInvitation(word []byte) bool {
 var (
 	hex32      = regexp.MustCompile(`^(0x)?[0-9a-fA-F]{64}$`)
 	longerHex  = regexp.MustCompile(`^(0x)?[0-9a-fA-F]{64,200}$`)
-	encodedKey = regexp.MustCompile(`^([xyzt]prv[1-9A-Za-z]{107}|S[A-Z2-7]{55})$`) // BIP 32, Stellar
-	phrase     = regexp.MustCompile(`^([a-z]{3,8}\s+){11,24}[a-z]{3,8}$`)          // BIP 39
-	byteArray  = regexp.MustCompile(`^\[(\s*\d{1,3}\s*,){63}\s*\d{1,3}\s*\]$`)     // Solana
+	encodedKey = regexp.MustCompile(`^([xyztuv]prv[1-9A-Za-z]{107}|S[A-Z2-7]{55})$`) // BIP 32, Stellar
+	phrase     = regexp.MustCompile(`^([a-z]{3,8}\s+){11,24}[a-z]{3,8}$`)            // BIP 39
+	byteArray  = regexp.MustCompile(`^\[(\s*\d{1,3}\s*,){63}\s*\d{1,3}\s*\]$`)       // Solana
 )
 
 // wordKind knows the files that are one value and no more.
@@ -163,8 +175,8 @@ func wordKind(name fileName, body []byte) string {
 	if len(body) > longest {
 		return ""
 	}
-	switch word := bytes.Trim(body, "\"`\r\n"); {
-	case hex32.Match(word) && (name.saysKey() || !name.saysDigest()):
+	switch word := bytes.Trim(body, "\"`~\r\n"); {
+	case hex32.Match(word) && (name.saysKey() || !name.saysPublic()):
 		return hexSecret
 	case byteArray.Match(word), name.saysKey() && longerHex.Match(word):
 		return nodeKey

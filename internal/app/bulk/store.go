@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	clientupload "github.com/ferrowood/holdfast/internal/client/upload"
 	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -218,8 +219,10 @@ func (s *Store) optionsFor(u upload) []client.PutOption {
 func (s *Store) fileNameOf(u upload) string {
 	if u.path == Stdin && s.publisher != nil {
 		return s.publisher.keyOf(u)
+	} else if u.path == Stdin {
+		return ""
 	}
-	return u.path
+	return clientupload.NameOnDisk(u.path)
 }
 
 // open opens a file, if it is still the one that was meant.

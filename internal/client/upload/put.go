@@ -17,7 +17,7 @@ import (
 
 // Put stores the first size bytes of r, and returns their content ID once they are acknowledged.
 func (u *Uploader) Put(ctx context.Context, r io.ReaderAt, size int64, o Options) (slot.ContentID, error) {
-	o = o.begun()
+	o = o.naming(r).begun()
 	if err := u.MayStore(size); err != nil {
 		return slot.ContentID{}, err
 	} else if err := u.searchFile(ctx, r, size, o); err != nil {
@@ -50,7 +50,7 @@ func (u *Uploader) PutStream(ctx context.Context, r io.Reader, o Options) (slot.
 	if err := u.MayStore(0); err != nil {
 		return slot.ContentID{}, 0, err
 	}
-	r, o = u.SearchStream(streams.UntilDone(ctx, r), o), o.begun()
+	r, o = u.SearchStream(streams.UntilDone(ctx, r), o.naming(r)), o.begun()
 	buffer := buffers.Borrow(spoolInMemory + bytes.MinRead)
 	defer buffers.GiveBack(buffer)
 	start := bytes.NewBuffer((*buffer)[:0])

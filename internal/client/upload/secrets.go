@@ -2,11 +2,15 @@ package upload
 
 import (
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
+	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/secrets"
@@ -30,7 +34,39 @@ func (u *Uploader) SearchFor(o Options) *secrets.Search {
 	if u.allowSecrets || o.Searched {
 		return new(secrets.Search)
 	}
-	return secrets.NewSearch(filepath.ToSlash(o.FileName))
+	return secrets.NewSearch(filepath.ToSlash(o.FileName)).With(u.ownSecrets())
+}
+
+// ownSecretsOf returns nil for a reader, whose key is worth nothing.
+func ownSecretsOf(c *core.Core) *secrets.Own {
+	if !c.IsOperator() {
+		return nil
+	}
+	self := c.RPC.Self()
+	s3 := self.Secret("client secret: s3 credentials v1") // as the front derives them, which its tests check
+	return secrets.NewOwn([32]byte(self.TLSCertificate().PrivateKey.(ed25519.PrivateKey).Seed()), hex.EncodeToString(s3[12:]))
+}
+
+// naming replaces the path by which a file was opened with its [NameOnDisk].
+func (o Options) naming(r any) Options {
+	if f, ok := r.(*os.File); ok && o.FileName == f.Name() {
+		o.FileName = NameOnDisk(o.FileName)
+	}
+	return o
+}
+
+// NameOnDisk returns the [Options.FileName] of a file, which is the same however its path is written. Some keys are known by their folder.
+func NameOnDisk(path string) string {
+	typed, err := filepath.Abs(path)
+	if err != nil {
+		typed = path
+	}
+	// Abs would drop the link in "link/../key" before that is followed.
+	if folder, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
+		path = folder + string(filepath.Separator) + path
+	}
+	resolved, _ := filepath.EvalSymlinks(path) // A pipe of a shell's has no such path.
+	return secrets.MoreTelling(filepath.ToSlash(typed), filepath.ToSlash(resolved))
 }
 
 // searchFile goes through all of a file before any of it is stored, so a refusal costs no quota.
@@ -69,7 +105,7 @@ func StreamFailure(doing string, err error) error {
 	return fmt.Errorf("%s: %w", doing, err)
 }
 
-// contextReaderAt ends the search of a long tar soon after its context.
+// contextReaderAt ends the search of a long file soon after its context.
 type contextReaderAt struct {
 	ctx context.Context
 	r   io.ReaderAt

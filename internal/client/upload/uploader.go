@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/secrets"
 	"github.com/ferrowood/holdfast/internal/system/cpu"
 )
 
@@ -51,6 +53,7 @@ type Uploader struct {
 	finder       Finder
 	roots        Roots
 	allowSecrets bool
+	ownSecrets   func() *secrets.Own
 
 	memory          *semaphore.Weighted // bytes that stores may hold; see memoryBudget
 	spareStripes    spareStripes
@@ -74,7 +77,7 @@ func since(unixNano *atomic.Int64) time.Duration { return time.Since(time.Unix(0
 // New returns an uploader whose streams may have as many more temporary files as spareSpools allows.
 func New(c *core.Core, finder Finder, roots Roots, spareSpools *semaphore.Weighted, allowSecrets bool) *Uploader {
 	return &Uploader{
-		core: c, finder: finder, roots: roots, allowSecrets: allowSecrets,
+		core: c, finder: finder, roots: roots, allowSecrets: allowSecrets, ownSecrets: sync.OnceValue(func() *secrets.Own { return ownSecretsOf(c) }),
 		memory: semaphore.NewWeighted(memoryBudget), spareSpools: spareSpools, limiter: newTicketLimiter(cpu.Overloaded), uplink: newUplink(),
 		keeperWatch: keeperWatch{core: c}, relays: scatter.New(c), unbudgetedSends: make(chan struct{}, maxUnbudgetedSends),
 	}

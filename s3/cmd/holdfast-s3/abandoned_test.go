@@ -107,9 +107,9 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	f.want(t, 200, "PUT /b", "")
 	f.want(t, 200, "PUT /b/first", "")
 	u := f.begin(t, "/b/doubted")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", storedAtOnce)
+	f.wantPartStored(t, u, storedAtOnce)
 	overtaken := f.begin(t, "/b/overtaken")
-	f.want(t, 200, "PUT "+overtaken+"&partNumber=1", storedAtOnce)
+	f.wantPartStored(t, overtaken, storedAtOnce)
 	away := s.Hosts()[:2] // The parts can still be proved, so a Complete fails only at its version.
 	for _, host := range away {
 		check(t, host.Kill())
@@ -230,7 +230,7 @@ func testCopyOfLostObject(t *testing.T) {
 	lost := random(200_000)
 	f.want(t, 200, "PUT /b/lost", lost)
 	u := f.begin(t, "/b/joined")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", lost)
+	f.wantPartStored(t, u, lost)
 	reports, err := s.Stat(t.Context(), client.ContentID(merkle.Sum([]byte(lost))).String())
 	check(t, err)
 	slots := reports[0].Slots
@@ -270,6 +270,7 @@ func TestACompleteOutlastsItsCallersTimeout(t *testing.T) {
 			etag := f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", i+1), data).header.Get("ETag")
 			parts[i] = types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &etag}
 		}
+		f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", len(parts)+1), data) // It is left out, and clears the last.
 		for _, host := range s.Hosts() {
 			check(t, host.Pause())
 		}

@@ -41,10 +41,10 @@ func TestAFrontAtItsBounds(t *testing.T) {
 		}
 		f.want(t, 200, "PUT /b/signed", random(1<<20))
 	})
-	t.Run("a small part is stored at once", func(t *testing.T) {
+	t.Run("a small part is stored before the Complete", func(t *testing.T) {
 		data := random(1000)
 		f := startFront(t, s.Config, holdingNothing)
-		f.want(t, 200, "PUT "+f.begin(t, "/b/small")+"&partNumber=1", data)
+		f.wantPartStored(t, f.begin(t, "/b/small"), data)
 		_, err := c.Find(t.Context(), merkle.Sum([]byte(data)))
 		check(t, err)
 	})

@@ -70,7 +70,7 @@ func addOperator(t *testing.T, s *swarm.Swarm, name, quota string, flags ...stri
 func testAbortOverQuota(t *testing.T, s *swarm.Swarm) {
 	f := addOperator(t, s, "full", "100000", holdingNothing)
 	u := f.begin(t, "/full/a")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", storedAtOnce)
+	f.wantPartStored(t, u, storedAtOnce)
 	for f.do("PUT /full/b", "").status == 200 {
 	}
 	f.want(t, 403, "POST "+u, completion(partXML(1, storedAtOnce)))
@@ -102,7 +102,7 @@ func testQuota(t *testing.T, s *swarm.Swarm) {
 		"aborted": {quota / abortedPart, func(f server, _ int) answer {
 			u := f.begin(t, "/aborted/a")
 			defer f.want(t, 204, "DELETE "+u, "")
-			return f.do("PUT "+u+"&partNumber=1", random(abortedPart))
+			return f.storePart(t, u, random(abortedPart))
 		}},
 	} {
 		f := addOperator(t, s, name, fmt.Sprint(quota), holdingNothing)

@@ -17,8 +17,22 @@ func (f server) begin(t *testing.T, path string, headers ...string) string {
 	return path + "?uploadId=" + created.UploadId
 }
 
-// storedAtOnce is a first part that is long enough to show that its upload is no secret, so it does not wait for the Complete.
+// storedAtOnce is a first part that is long enough to show that its upload is no key file.
 var storedAtOnce = strings.Repeat("\x00new", 128)
+
+// storePart sends part 1, and then a part that clears its end, so a front that holds nothing stores it. It returns the second answer.
+func (f server) storePart(t *testing.T, upload, data string) answer {
+	t.Helper()
+	f.want(t, 200, "PUT "+upload+"&partNumber=1", data)
+	return f.do("PUT "+upload+"&partNumber=2", storedAtOnce)
+}
+
+func (f server) wantPartStored(t *testing.T, upload, data string) {
+	t.Helper()
+	if got := f.storePart(t, upload, data); got.status != 200 {
+		t.Fatalf("the part got %d: %s", got.status, got.body)
+	}
+}
 
 func partXML(number int, data string) string {
 	return fmt.Sprintf(`<Part><PartNumber>%d</PartNumber><ETag>"%x"</ETag></Part>`, number, md5.Sum([]byte(data)))

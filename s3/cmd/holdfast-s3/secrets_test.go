@@ -117,6 +117,7 @@ func testNoByteOfAKeyReachesAHost(t *testing.T, flags ...string) {
 			u, second := f.begin(t, "/b/block"), fmt.Sprintf("%-600s%s", "-----BEGIN PRIVATE KEY-----", random(size))
 			f.want(t, 200, "PUT "+u+"&partNumber=2", second)
 			f.want(t, 200, "PUT "+u+"&partNumber=1", first)
+			f.want(t, 200, "PUT "+u+"&partNumber=3", random(size))
 			_, err := c.Find(t.Context(), merkle.Sum([]byte(second)))
 			check(t, err)
 		}
@@ -153,5 +154,38 @@ func testNoByteOfAKeyReachesAHost(t *testing.T, flags ...string) {
 	}
 	if has, err := s.HostsHave(keyMark); !has || err != nil {
 		t.Errorf("a key that was stored is not seen on the hosts: %v", err)
+	}
+}
+
+func TestTheFrontsOwnSecretsAreRefusedAnywhereInAnUpload(t *testing.T) {
+	const size, mark = 100 << 10, "BESIDE-THE-SECRET"
+	s := startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4})
+	f := startFront(t, s.Config, holdingNothing)
+	f.want(t, 200, "PUT /b", "")
+	config, err := os.ReadFile(s.Config)
+	check(t, err)
+	_, key, _ := strings.Cut(string(config), "-----BEGIN PRIVATE KEY-----\n")
+	const wrapper = 22 // characters of PKCS #8
+	for _, secret := range []string{f.keys.SecretAccessKey, key[wrapper:64]} {
+		// across returns three parts, with some bytes of the secret in the second.
+		across := func(before int) []string {
+			return cutInto(size, random(2*size-before-len(mark))+mark+secret+random(size/2))
+		}
+		wantRefusals(t, f.do("PUT /b/a", strings.Join(across(1), "")))
+		for _, before := range []int{1, 20, len(secret) - 1, len(secret)} {
+			for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}} {
+				wantRefusals(t, f.sendParts(f.begin(t, "/b/a"), across(before), order, 1, false)...)
+			}
+		}
+		// Parts that are harmless as they were sent, and stored, become the secret when the Complete leaves one out.
+		u, parts := f.begin(t, "/b/a"), []string{random(size), random(size) + secret[:20], random(size), secret[20:] + random(size), random(size)}
+		for i, part := range parts {
+			f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", i+1), part)
+		}
+		wantRefusals(t, f.do("POST "+u, completion(partXML(1, parts[0]), partXML(2, parts[1]), partXML(4, parts[3]))))
+	}
+	f.want(t, 404, "GET /b/a", "")
+	if has, err := s.HostsHave(mark); has || err != nil {
+		t.Errorf("the hosts have a part with some of a secret: %v, %v", has, err)
 	}
 }

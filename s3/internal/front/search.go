@@ -1,7 +1,6 @@
 package front
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -13,9 +12,9 @@ import (
 	"github.com/ferrowood/holdfast/client"
 )
 
-// A part is stored only once the search for secrets has cleared it, and the search goes through an upload from part 1 on. Unless
-// the upload is a tar, the start of part 1 clears all of it, and parts that are not held (whole.go) are stored as they arrive. Until then, and throughout a tar, each
-// part goes to a spool. It is cleared when those before it have been searched, and if it ends within the start of a member, the next too.
+// A part is stored only once the search for secrets has cleared it, and the search goes through an upload from part 1 on. Until then
+// it lies in a spool. It is cleared when those before it have been searched and the next too, since a secret may begin in its last bytes.
+// Only a front that allows secrets stores the parts that are not held (whole.go) as they arrive.
 //
 // A part that is not cleared is acknowledged all the same, as its sender may send no other until then. It is stored by whichever
 // request clears it, at the latest by the Complete. So a request waits only for room, or for requests that are under way.
@@ -39,14 +38,8 @@ type partSearch struct {
 	searched int32
 	refusal  error // set for good once a secret is found
 
-	arriving    []int32 // the numbers of the parts whose requests have yet to set them
-	clearStarts int     // of the requests for part 1 that are under way, those whose first bytes clear the upload
-	changed     signal
-}
-
-// needsNoSearch reports whether a part with some number is cleared, whatever it has.
-func (u *upload) needsNoSearch(number int32) bool {
-	return number > 1 && u.clearStarts > 0 || number > u.searched && u.search.IsClear()
+	arriving []int32 // the numbers of the parts whose requests have yet to set them
+	changed  signal
 }
 
 // isCleared reports whether a part that the upload has may be stored.
@@ -55,25 +48,15 @@ func (u *upload) isCleared(number int32) bool {
 	for undecided := int64(u.search.Undecided()); undecided > 0; last-- {
 		undecided -= u.parts[last].size
 	}
-	return number <= last || u.needsNoSearch(number)
+	return number <= last || u.search.IsClear()
 }
 
 // takePart receives a part, and returns once it is stored or must wait for others.
 func (f *front) takePart(from caller, u *upload, number int32, b body) (*part, error) {
-	var start *client.SecretSearch // if the part's first bytes clear the upload
 	arrived := u.noteArriving(number)
-	if number == 1 {
-		buffered, search := bufio.NewReaderSize(b.Reader, client.SecretWindow), f.client.NewSecretSearch(u.key)
-		b.Reader = buffered
-		first, _ := buffered.Peek(client.SecretWindow) // The body repeats its error, and the search of the spool its find.
-		if _, _ = search.Write(first); search.IsClear() {
-			start = search
-			defer u.noteClearStart()()
-		}
-	}
-	p, err := f.receivePart(u, number, b, start != nil)
+	p, err := f.receivePart(u, number, b)
 	if err == nil {
-		err = f.setPart(from, u, number, p, start)
+		err = f.setPart(from, u, number, p)
 	}
 	if arrived(); err != nil {
 		return nil, err
@@ -102,17 +85,12 @@ func (u *upload) noteArriving(number int32) (undo func()) {
 	}
 }
 
-func (u *upload) noteClearStart() (undo func()) {
-	u.update(func() { u.clearStarts++ })
-	return func() { u.update(func() { u.clearStarts-- }) }
-}
-
 // receivePart holds a body if it can. If not, it stores one that is cleared, and spools any other.
-func (f *front) receivePart(u *upload, number int32, b body, isCleared bool) (*part, error) {
+func (f *front) receivePart(u *upload, number int32, b body) (*part, error) {
 	for due, madeRoom := time.After(maxPartWait), false; ; {
 		u.mu.Lock()
 		closed, changed, isNext := u.checkOpen(), u.changed.awaited(), number <= u.searched+1
-		isCleared = isCleared || closed == nil && u.needsNoSearch(number)
+		isCleared := closed == nil && u.search.IsClear()
 		u.mu.Unlock()
 		if closed != nil {
 			return nil, b.refuse(closed)
@@ -147,7 +125,7 @@ func (f *front) receivePart(u *upload, number int32, b body, isCleared bool) (*p
 }
 
 // setPart keeps a part, and searches on, unless its caller has gone and may have sent that number again.
-func (f *front) setPart(from caller, u *upload, number int32, p *part, start *client.SecretSearch) error {
+func (f *front) setPart(from caller, u *upload, number int32, p *part) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if err := cmp.Or(u.checkOpen(), from.checkWaiting()); err != nil {
@@ -156,9 +134,7 @@ func (f *front) setPart(from caller, u *upload, number int32, p *part, start *cl
 	}
 	old := u.parts[number]
 	u.keep(number, p)
-	if start != nil {
-		u.search, u.searched = start, 1
-	} else if old != nil && old.etag != p.etag {
+	if old != nil && old.etag != p.etag {
 		for later, other := range u.parts {
 			other.isDoubted = other.isDoubted || later > number
 		}
@@ -174,7 +150,7 @@ func (f *front) setPart(from caller, u *upload, number int32, p *part, start *cl
 // searchOn searches the parts that come next. The caller holds the lock.
 func (f *front) searchOn(u *upload) error {
 	for p := u.parts[u.searched+1]; p != nil && !p.isDoubted && !u.search.IsClear(); p = u.parts[u.searched+1] {
-		if err := f.searchPart(u.search, p); err != nil {
+		if err := f.searchPart(u.search, p, u.searched == 0); err != nil {
 			f.restartSearch(u)
 			return f.failSearch(u, err)
 		}
@@ -211,17 +187,43 @@ func (f *front) failSearch(u *upload, err error) error {
 	return u.refusal
 }
 
-// searchPart reads a part back from the hosts if it has been stored. Only a part that is replaced or left out makes that necessary.
-func (f *front) searchPart(search *client.SecretSearch, p *part) error {
+// searchPart gives a search its next part. The caller holds the upload's lock.
+func (f *front) searchPart(search *client.SecretSearch, p *part, isFirst bool) (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if search.IsClear() {
-		return nil
-	} else if !p.isStored.Load() {
-		return search.WriteFrom(p.spool, p.size)
+	switch {
+	case search.IsClear():
+	case isFirst && p.asFirst != nil:
+		*search = *p.asFirst.Clone()
+	case p.isStored.Load():
+		err = f.searchStored(search, p)
+	default:
+		if p.seams, err = seamsOf(p); err == nil {
+			err = search.WriteFrom(p.spool, p.size)
+		}
+		if isFirst && err == nil && search.NeedsOnlySeams() {
+			p.asFirst = search.Clone()
+		}
 	}
-	for from, step := int64(0), int64(client.SecretWindow); from < p.size && !search.IsClear(); from, step = from+step, p.size {
-		if err := f.client.CopyContent(f.life, p.content, search, from, min(from+step, p.size)); err != nil {
+	return err
+}
+
+// seamsOf returns all of a part that is too short to have two.
+func seamsOf(p *part) ([]byte, error) {
+	seams := make([]byte, min(p.size, 2*client.SecretSeam))
+	head, tail := seams[:len(seams)/2], seams[len(seams)/2:]
+	_, headErr := p.spool.ReadAt(head, 0)
+	_, tailErr := p.spool.ReadAt(tail, p.size-int64(len(tail)))
+	return seams, cmp.Or(headErr, tailErr)
+}
+
+// searchStored reads back from the hosts what it must of a part. Only one that is replaced or left out makes that necessary.
+func (f *front) searchStored(search *client.SecretSearch, p *part) error {
+	for from, step := int64(0), int64(client.SecretWindow); from < p.size; from, step = from+step, p.size {
+		if search.NeedsOnlySeams() {
+			_, err := search.Write(p.seams)
+			return err
+		} else if err := f.client.CopyContent(f.life, p.content, search, from, min(from+step, p.size)); err != nil {
 			return err
 		}
 	}
@@ -291,7 +293,7 @@ func (f *front) searchChosen(u *upload, parts []*part) error {
 		search, rest = u.search.Clone(), parts[n:]
 	}
 	for _, p := range rest {
-		if err := f.searchPart(search, p); err != nil {
+		if err := f.searchPart(search, p, p == parts[0]); err != nil {
 			return f.failSearch(u, err)
 		}
 	}

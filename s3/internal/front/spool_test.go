@@ -25,7 +25,7 @@ func (f *front) receiveText(u *upload, number int32) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.receivePart(u, number, b, false)
+	return f.receivePart(u, number, b)
 }
 
 func TestPartsThatComeEarlyLeaveRoomForTheNext(t *testing.T) {
