@@ -66,3 +66,27 @@ A spooled part has its MD5 worked out twice, which also checks the spool. That i
 
 Keys and tars made by OpenSSL, ssh-keygen, GnuPG, GNU tar and Python were all known, but for encrypted PKCS #8 in DER, which was then added.
 Of 76,888 files in Go's source and module cache, with geth's and Stellar's test history, 119 were refused. Those not named `*.pem` or `*.key` were test keys and credentials by their names, but for three of geth's checkpoints, each a lone hash. That name now passes.
+
+## The client's own key
+No stranger knows the key of the config in use, or its S3 secret, so those can be refused anywhere without letting anyone keep a block out. They have about 30 forms: raw, hex, base64 at each alignment, and those texts in UTF-16 and in base64 again.
+Every form has 32 bytes or more. So one word of 8 bytes in every 25 is looked up in a filter, whatever the number of forms, and only a whole form counts.
+
+| a part or a stream that ends in what may begin a secret | verdict |
+|---|---|
+| Wait only if its last bytes match | No. Whoever can upload could see which parts are stored at once, and so guess the key a byte at a time |
+| Refuse half a secret | No: the other half would have left |
+| **Always hold back the last 63 bytes** | Chosen. So every S3 part now waits for the next, or for the Complete, as those of a tar could |
+
+That puts every upload, and not only a tar, under P189's bound of 6 GiB ahead of the search. One of more than that must number its parts 1, 2, 3. A front keeps each part's first and last 63 bytes, so a part that is replaced or left out needs no other read back, unless the upload is a tar.
+Five tests of the front needed a lone part to be stored before its Complete. They now send one more part, which they leave out, and want the same answers.
+
+A stream is searched at 5.5 GB/s on one core (`BenchmarkOwn`), which is 0.1 s for 512 MiB. A file is read once more, so one that does not fit in the page cache also costs that pass over its disk, which was not measured.
+These are median seconds for 512 MiB of new data, to five hosts with a code of 2 of 4, all on three cores of a busy AMD EPYC machine. Runs alternated, and their range was up to 4 s, so the times show no difference.
+
+| | runs | before | after | the client's processor time, before and after |
+|---|---|---|---|---|
+| `put` of a file | 4 | 4.0 | 3.5 | 3.5, 3.4 |
+| `put -` | 6 | 3.9 | 3.7 | 3.4, 3.5 |
+| `aws s3 cp`, with no part held | 4 | 7.2 | 7.4 | not measured |
+
+The first version of the stream took 4.1 s of processor time. It wrote its spool 63 bytes off the pages, so reads now end on a page.

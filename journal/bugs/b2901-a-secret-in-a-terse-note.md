@@ -16,4 +16,4 @@ docs/secrets.md says which text is searched within. Emails, most notes in Englis
 
 ## The argument, checked
 A second model tried to break it, by reading. It holds for invitations and for others' keys. To refuse only unrevoked invitations would still let any holder of one stop the archive until the admin acts.
-It does not cover the storing client's own key, which no stranger has. That one could be looked for anywhere in a file. It was not built.
+It does not cover the storing client's own key, which no stranger has. So that one, and the S3 secret that follows from it, are now looked for anywhere in any file. See [the design](../keeping-secrets-out.md#the-clients-own-key), `own_test.go` in `internal/secrets`, and `TestTheFrontsOwnSecretsAreRefusedAnywhereInAnUpload`.

@@ -55,7 +55,7 @@ func TestALinkMadeAfterTheWalkDoesNotLeadToTheConfig(t *testing.T) {
 		check(t, err)
 		sink := &memory{}
 		job := &Store{Sink: sink, Remove: true, Except: []os.FileInfo{config}, Skipped: func(string) {}, Report: func(Result) error { return nil }}
-		uploads := job.expand(t.Context(), dir)
+		uploads := job.expand(t.Context(), dir, true)
 		check(t, os.RemoveAll(filepath.Join(dir, link)))
 		check(t, os.Symlink(target, filepath.Join(dir, link)))
 		job.storeAll(t.Context(), uploads, false)
@@ -72,7 +72,7 @@ func TestALinkInPlaceOfTheNamedFolderLeadsNoRemovalElsewhere(t *testing.T) {
 		dir := tree{"blocks/z/key": "a block", "private/z/key": "a secret"}.write(t)
 		sink := &memory{}
 		job := &Store{Sink: sink, Remove: true, Report: func(Result) error { return nil }}
-		uploads := job.expand(t.Context(), filepath.Join(dir, named))
+		uploads := job.expand(t.Context(), filepath.Join(dir, named), true)
 		swapForLink(t, dir, "z")
 		job.storeAll(t.Context(), uploads, false)
 		if _, stored := sink.files.Load(cidOf("a secret")); stored {
