@@ -68,6 +68,10 @@ func TestAFolderIsTriedAndThenMirrored(t *testing.T) {
 		d.prints(done, line, "put", "--name", "n/day", "--mirror", "--dry-run", dir)
 	}
 	d.prints(done, "would store   same\n", "put", "--list", list, "--remove", "--min-age", "0s", "--dry-run", dir)
+	d.prints(done, "would keep    day/same\nwould delete  "+regexp.QuoteMeta(filepath.Join(dir, "same")), "put", "--name", "n/day", "--remove", "--min-age", "0s", "--dry-run", "--exclude", "sub", dir)
+	clashing := filepath.Join(t.TempDir(), "list")
+	check(t, os.WriteFile(clashing, []byte("bafkr4ifucew547lftgjyxtka4qk2upyevvp5evtsdjxizuddydnlzplbfu  sub\n"), 0o600))
+	d.prints(usage, "^would store   same\n$", "put", "--list", clashing, "--dry-run", dir)
 	d.prints(failed, `^\{"path":"key.pem","code":"failed"`, "put", "--json", "--dry-run", fileTree{"key.pem": "-----BEGIN PRIVATE KEY-----\n" + strings.Repeat("A", 64)}.write(t))
 	d.prints(usage, "^$", "put", "--name", "n/day", "--mirror", "--remove", dir)
 	d.prints(usage, "^$", "put", "--mirror", dir)
@@ -79,6 +83,8 @@ func TestAFolderIsTriedAndThenMirrored(t *testing.T) {
 	d.prints(done, `\nremoved  day/gone\nn~\w+ is at version 2\n$`, "put", "--name", "n/day", "--mirror", dir)
 	into := t.TempDir()
 	d.named(done, "get", "--name", "n", "--strip", "1", "--into", into)
+	files.wantIn(t, into)
+	d.prints(failed, "^left over  sub/new\n$", "get", "--name", "n@1", "--strip", "1", "--replace", "--into", into)
 	files.wantIn(t, into)
 	d.named(usage, "get", "--name", "n", "--strip", "2", "--into", t.TempDir())
 }

@@ -30,7 +30,7 @@ type Result struct {
 	Size int64
 	Term client.Term // zero for a file that is kept for good
 	Ends time.Time   // of a temporary file that was stored
-	Had  bool        // a restore found it already there
+	Had  bool        // a restore found it already there, or a dry run in the name
 	Err  error
 
 	origin     origin

@@ -23,8 +23,20 @@ type ListFile struct {
 
 // OpenListFile opens the list at path, or makes it. It refuses one whose last
 // line is unfinished, since the next line would be joined to it.
-func OpenListFile(path string) (*ListFile, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o666)
+func OpenListFile(path string) (*ListFile, error) { return openListFile(path, os.O_CREATE) }
+
+// TryListFile is [OpenListFile] for a dry run. It returns nil for a list that has yet to be made.
+func TryListFile(path string) (*ListFile, error) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Dir(path)); err == nil {
+			return nil, nil
+		}
+	}
+	return openListFile(path, 0)
+}
+
+func openListFile(path string, create int) (*ListFile, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|create, 0o666)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Usage, "%v; give --list a file that you can write to", err)
 	}

@@ -36,8 +36,8 @@ func (s *Store) Mirror(ctx context.Context, c *client.Client, name *client.Name,
 	if err != nil {
 		return nil, 0, err
 	}
-	p.mirrors = true
-	files, removed, err := s.planMirror(ctx, base, paths)
+	s.mirrors = true
+	files, sources, removed, err := s.planMirror(ctx, base, paths)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -54,6 +54,14 @@ func (s *Store) Mirror(ctx context.Context, c *client.Client, name *client.Name,
 		return nil, 0, err
 	} else if len(m.staged) == 0 && !m.sawUnchanged {
 		return nil, 0, errNothingToMirror(paths[0])
+	} else if err := s.checkUnchanged(ctx, sources); err != nil {
+		return nil, 0, err
+	} else if s.DryRun != nil {
+		m.reportStaged()
+		for _, key := range removed {
+			s.tell(WouldRemove, key, 0)
+		}
+		return nil, 0, nil
 	}
 	if version = base.Version(); m.changed || len(removed) > 0 || !p.isStillAt(ctx, base) {
 		if version, err = commitWithout(ctx, t, removed); err != nil {
@@ -93,6 +101,7 @@ type mirror struct {
 type stagedFile struct {
 	name   string
 	size   int64
+	had    bool
 	endsS  int64          // Unix time, if it has a term
 	stored *client.Stored // nil if it is only in the name
 }
@@ -113,10 +122,10 @@ func (m *mirror) stage(ctx context.Context, step []*entry) error {
 	}
 	var changes []client.Change
 	for f := range p.uploaded {
-		if !f.listed {
+		if !f.listed && m.DryRun == nil {
 			changes = append(changes, f.change())
 		}
-		file := stagedFile{name: f.name, size: f.result.Size, endsS: f.result.Ends.Unix()}
+		file := stagedFile{name: f.name, size: f.result.Size, had: f.result.Had, endsS: f.result.Ends.Unix()}
 		if stored := f.object.Content.Stored(); stored != (client.Stored{}) {
 			file.stored = new(stored)
 		}
@@ -131,13 +140,13 @@ func (m *mirror) stage(ctx context.Context, step []*entry) error {
 
 func (m *mirror) reportStaged() {
 	for _, f := range m.staged {
-		r := Result{Path: m.publisher.keyOf(upload{name: f.name}), Size: f.size}
+		r := Result{Path: m.publisher.keyOf(upload{name: f.name}), Size: f.size, Had: f.had}
 		if f.stored != nil {
 			r.CID, r.Root, r.Term = f.stored.CID, f.stored.Root, f.stored.Term
 		}
 		if r.Term.IsTemporary() {
 			r.Ends = time.Unix(f.endsS, 0).UTC()
 		}
-		_ = m.Report(r) // Nothing hangs on it, as no file is removed.
+		_ = m.report(upload{}, &r) // Nothing hangs on it, as no file is removed.
 	}
 }

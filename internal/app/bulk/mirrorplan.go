@@ -19,31 +19,31 @@ func errNothingToMirror(folder string) error {
 	return rpc.Errorf(rpc.Usage, "%s has no file to store, so its disk may not be mounted. If it is meant to be empty, use `holdfast rm -r`", folder)
 }
 
-// planMirror returns the files of some folders, in the order of their names, and the keys of a version that they no longer have.
-func (s *Store) planMirror(ctx context.Context, base *client.Snapshot, folders []string) (files []*entry, gone []string, _ error) {
+// planMirror returns the files of some folders, in the order of their names, those folders, and the keys of a version that they no longer have.
+func (s *Store) planMirror(ctx context.Context, base *client.Snapshot, folders []string) (files []*entry, sources []*walked, gone []string, _ error) {
 	for _, folder := range folders {
 		if info, err := os.Stat(folder); err != nil {
-			return nil, nil, rpc.Errorf(rpc.Usage, "%v", err)
+			return nil, nil, nil, rpc.Errorf(rpc.Usage, "%v", err)
 		} else if folder == Stdin || !info.IsDir() {
-			return nil, nil, rpc.Errorf(rpc.Usage, "--mirror takes only folders, and %s is none", folder)
+			return nil, nil, nil, rpc.Errorf(rpc.Usage, "--mirror takes only folders, and %s is none", folder)
 		}
 	}
 	if s.Remove {
-		return nil, nil, rpc.Errorf(rpc.Usage, "after --remove, the next mirror would take the files out of the name too")
+		return nil, nil, nil, rpc.Errorf(rpc.Usage, "after --remove, the next mirror would take the files out of the name too")
 	}
 	files = s.find(ctx, folders)
 	unlisted := slices.DeleteFunc(slices.Clone(files), func(e *entry) bool { return stopsMirror(e.name, e.err()) == nil })
 	if len(unlisted) > 0 {
 		s.storeAll(ctx, unlisted, false) // which only reports them
-		return nil, nil, stopsMirror(unlisted[0].name, unlisted[0].err())
+		return nil, nil, nil, stopsMirror(unlisted[0].name, unlisted[0].err())
 	}
 	slices.SortFunc(files, func(a, b *entry) int { return strings.Compare(a.name, b.name) })
 	disk := onDisk{files: files, exclude: s.Exclude}
 	if bare := disk.noteFolders(folders); bare != "" {
-		return nil, nil, errNothingToMirror(bare)
+		return nil, nil, nil, errNothingToMirror(bare)
 	}
 	gone, err := UntilDeadline(ctx, func() ([]string, error) { return disk.lacking(ctx, base, s.publisher.folder) })
-	return files, gone, err
+	return files, disk.folders, gone, err
 }
 
 // onDisk is what a walk has found.
@@ -125,21 +125,6 @@ func (d *onDisk) checkRoomFor(name string) error {
 	}
 	if clashes {
 		return fmt.Errorf("%w, since it keeps the excluded %.200q: remove that with `holdfast rm`", errClash, name)
-	}
-	return nil
-}
-
-// checkMounted refuses to remove a file from an empty folder that has not changed since the file was stored. To delete the
-// file would have changed it. So that is not the folder which had the file, but most likely the place where that one is mounted.
-func (d *onDisk) checkMounted(name string, object client.Object) error {
-	for _, w := range d.folders {
-		for step := path.Dir(name); step != "."; step = path.Dir(step) {
-			if changed, isEmpty := w.empty[step]; isEmpty && changed.Before(object.Modified) {
-				return rpc.Errorf(rpc.Usage, "%s has been empty since before %.200q was stored, so its disk may not be mounted. If it is meant to be empty, use `holdfast rm -r`", within(w.path, step), object.Key)
-			} else if isEmpty {
-				break
-			}
-		}
 	}
 	return nil
 }

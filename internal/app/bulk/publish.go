@@ -43,10 +43,9 @@ var errStale = fmt.Errorf("%w, and another writer may have stored it since", cli
 // publisher gives the files of a [Store] their paths in a name, many in each version.
 type publisher struct {
 	proofs
-	name    *client.Name
-	folder  string
-	mirrors bool             // so the keys that its files clash with are removed
-	before  *client.Snapshot // nil if the name is new
+	name   *client.Name
+	folder string
+	before *client.Snapshot // nil if the name is new
 
 	confirm   func() error     // calls [client.Name.Confirm], once
 	confirmed *client.Snapshot // what that returned
@@ -100,14 +99,18 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		}
 		began := time.Now()
 		p.check(ctx, files)
-		p.apply(ctx, files)
+		if s.DryRun == nil {
+			p.apply(ctx, files)
+		}
 		room = nextRoom(ctx, room, bytes, time.Since(began))
 		each(files, withinDescriptors(widest), func(f *uploaded) {
 			p.unnamed.Add(-f.rowQuota())
 			s.finish(ctx, f.upload, f.result, f.object.Content.Sum(), f.object.Content.Pieces()...)
 		})
 	}
-	if before == nil && s.Progress.Files.Load() == 0 { // An empty folder makes an empty name.
+	if s.DryRun != nil {
+		return 0, nil
+	} else if before == nil && s.Progress.Files.Load() == 0 { // An empty folder makes an empty name.
 		return name.Apply(ctx)
 	}
 	// The last run may have been cut off just after its commit. The number that this one reports must need no keeper.
@@ -167,7 +170,7 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 	f.result.Path = p.keyOf(f.upload)
 	if failure := p.failure.Load(); failure != nil {
 		return *failure
-	} else if err := p.checkKey(ctx, f.result.Path, f.isStream() || f.size() > client.MaxPacked); err != nil {
+	} else if err := p.checkKey(ctx, f.result.Path, !s.mirrors && (f.isStream() || f.size() > client.MaxPacked)); err != nil {
 		return err
 	}
 	var old client.Object
@@ -187,10 +190,12 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 	}
 	f.object = client.Object{Key: f.result.Path, Content: content}
 	f.tellStored(content)
-	if old.Key != "" {
+	if s.DryRun != nil {
+		f.result.Size, f.result.Had = f.size(), isOld && old.Key != ""
+	} else if old.Key != "" {
 		if f.old = old.Content; isOld {
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
-			f.object, f.listed = old, !s.Remove && p.isConfirmed(ctx, old)
+			f.object, f.listed = old, !s.Remove && (f.mount == "" || f.mount == old.Meta[mountNote]) && p.isConfirmed(ctx, old)
 		} else if len(f.old.Pieces()) > 1 && f.old.Size() == f.size() {
 			f.resent = f.mayHave(ctx, f.old) && !f.hasChanged()
 		}
@@ -203,7 +208,7 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 func (p *publisher) checkKey(ctx context.Context, key string, forClash bool) error {
 	if len(key) > client.MaxKey {
 		return rpc.Errorf(rpc.Usage, "a path in a name may have at most %d bytes", client.MaxKey)
-	} else if !forClash || p.mirrors {
+	} else if !forClash {
 		return nil
 	} else if err := checkRestorable(client.WithoutRetries(ctx), p.before, key); errors.Is(err, errClash) {
 		return err
@@ -327,13 +332,13 @@ func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error
 		f.overPermanent.Store(true)
 	}
 	if current != nil && current.Content.Sum() == f.object.Content.Sum() {
-		return current.Attributes, nil
+		return withMount(current.Attributes, cmp.Or(f.mount, current.Meta[mountNote])), nil
 	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old.Sum() || f.mayHave(context.Background(), f.old)) {
 		return client.Attributes{}, errStale
 	} else if current != nil && f.resent && current.Content.Sum() == f.old.Sum() {
-		return client.Attributes{Modified: f.read, ContentType: current.ContentType, Meta: current.Meta}, nil
+		return withMount(client.Attributes{Modified: f.read, ContentType: current.ContentType, Meta: current.Meta}, f.mount), nil
 	}
-	return client.Attributes{Modified: f.read}, nil
+	return withMount(client.Attributes{Modified: f.read}, f.mount), nil
 }
 
 // mayHave reports whether the file has some bytes, or is gone.

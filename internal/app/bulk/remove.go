@@ -52,19 +52,11 @@ func (s *Store) checkAtRest(path string) error {
 // The last check comes after a rename. Until then a program can open the file by
 // its name, or give that name to another.
 func remove(ctx context.Context, u upload, cid client.ContentID, pieces ...client.Piece) error {
-	root, name, err := u.openFolder()
+	root, name, before, err := u.findToRemove()
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	before, err := root.Lstat(name)
-	if err != nil {
-		return err
-	} else if !before.Mode().IsRegular() {
-		return errors.New("it is not a regular file")
-	} else if u.top == "" && !u.isNamed(before) {
-		return errReplaced
-	}
 	f, err := root.Open(name)
 	if err != nil {
 		return err
@@ -103,6 +95,31 @@ func remove(ctx context.Context, u upload, cid client.ContentID, pieces ...clien
 		return fmt.Errorf("%w. It is now %s", err, strings.TrimSuffix(u.path, name)+aside)
 	}
 	return err
+}
+
+// findToRemove opens the folder of a file, if that is one that may be removed.
+func (u upload) findToRemove() (folder *os.Root, name string, info fs.FileInfo, err error) {
+	if folder, name, err = u.openFolder(); err != nil {
+		return nil, "", nil, err
+	}
+	if info, err = folder.Lstat(name); err == nil && !info.Mode().IsRegular() {
+		err = errors.New("it is not a regular file")
+	} else if err == nil && u.top == "" && !u.isNamed(info) {
+		err = errReplaced
+	}
+	if err != nil {
+		folder.Close()
+	}
+	return folder, name, info, err
+}
+
+// checkRemovable is as much of [remove] as a dry run does.
+func checkRemovable(u upload) error {
+	folder, _, _, err := u.findToRemove()
+	if err != nil {
+		return err
+	}
+	return folder.Close()
 }
 
 // setAside renames a file that is about to be removed, so that its new path says what its name was. A long name gets a folder
@@ -148,7 +165,7 @@ func (s *Store) restoreNamesBeside(paths []string) {
 // One whose name has been taken since is stored as it is.
 func (s *Store) readFolder(folder string) ([]os.DirEntry, error) {
 	entries, err := os.ReadDir(folder)
-	if err != nil || !s.Remove || s.dry || !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return asideName.MatchString(e.Name()) }) {
+	if err != nil || !s.Remove || s.DryRun != nil || !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return asideName.MatchString(e.Name()) }) {
 		return entries, err
 	}
 	time.Sleep(asideTime)

@@ -1,16 +1,16 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"time"
-	"unique"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -27,19 +27,25 @@ type NameRestore struct {
 	Strip   int    // folders to leave out at the start of each path
 	Into    string
 	Moved   func(Moved) // see [SeparateClashes]
-	Batch   int         // zero for [restoreBatch]
+	// LeftOver, unless it is nil, is told of each file of another version that keeps this one out of the folder.
+	LeftOver func(path string)
+	Batch    int // zero for [restoreBatch]
 
 	putOff   []Item          // that failed in an earlier batch, and may pass later
 	inGaps   map[string]bool // the keys in gaps that have been listed all the same
 	restored []restoredFile  // by earlier batches, if a later one could replace them
-	stripped strippedPaths
+	stripped string          // the folders that every key loses, with their slashes, once that is known
 }
 
 // Run restores the files that can be listed, and only then waits for the gaps, if ctx has a deadline. It returns those that are left.
 func (n *NameRestore) Run(ctx context.Context) (gaps client.Gaps, _ error) {
-	n.inGaps, n.stripped = map[string]bool{}, strippedPaths{}
+	sure, err := UntilDeadline(ctx, func() (bool, error) { return n.prepare(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	n.inGaps = map[string]bool{}
 	defer n.failReplaced()
-	_, err := UntilDeadline(ctx, func() (none struct{}, err error) {
+	_, err = UntilDeadline(ctx, func() (none struct{}, err error) {
 		if len(gaps) == 0 || slices.ContainsFunc(gaps, func(g *client.Gap) bool { return !g.Persists(ctx) }) {
 			found, err := n.pass(ctx, gaps)
 			if err != nil {
@@ -51,8 +57,32 @@ func (n *NameRestore) Run(ctx context.Context) (gaps client.Gaps, _ error) {
 	})
 	if len(gaps) > 0 && MayPassLater(err) || errors.As(err, new(client.Gaps)) {
 		return gaps, nil
+	} else if err == nil && !sure { // The gaps have closed.
+		_, err = n.prepare(ctx)
 	}
 	return gaps, err
+}
+
+// prepare refuses a restore that would mix two folders or two versions. It reports false if a gap has hidden some of that.
+func (n *NameRestore) prepare(ctx context.Context) (sure bool, _ error) {
+	var gaps client.Gaps
+	listed := false
+	for object, err := range n.Version.List(ctx, client.ListOptions{Prefix: n.Prefix}) {
+		if err := gaps.Note(err); err != nil {
+			return false, err
+		} else if listed = listed || object.Key != ""; isPlainPath(object.Key) {
+			if _, err := n.strip(object.Key); errors.Unwrap(err) == errMerges {
+				return false, err
+			}
+		}
+		if listed && strings.Count(n.Prefix, "/") >= n.Strip && (n.Strip == 0 || n.stripped != "") { // All keys lose the same folders.
+			break
+		}
+	}
+	if !listed && n.Prefix != "" || listed && n.Strip > 0 && n.stripped == "" { // No file can be written yet.
+		return false, nil
+	}
+	return n.claimFolder(ctx)
 }
 
 func anyHas(gaps client.Gaps, key string) bool {
@@ -125,7 +155,7 @@ func (n *NameRestore) place(batch []Item, wanted []bool) (placed []Item) {
 	}
 	for i, item := range batch {
 		if n.Strip > 0 && isPlainPath(item.Path) {
-			item.Path, item.named.misplaced = n.stripped.take(item.Path, n.Strip)
+			item.Path, item.named.misplaced = n.strip(item.Path)
 		}
 		if wanted[i] {
 			placed = append(placed, item)
@@ -134,21 +164,19 @@ func (n *NameRestore) place(batch []Item, wanted []bool) (placed []Item) {
 	return GroupByPack(placed)
 }
 
-// strippedPaths has, by the hash of each path that has been given out in any batch or pass, the folders that its key has lost.
-type strippedPaths map[[16]byte]unique.Handle[string]
+var errMerges error = rpc.Errorf(rpc.Usage, "give a prefix that matches only one, with its last slash")
 
-// take returns a key without its first folders, unless another key has been given that path. With an error it returns the key.
-func (taken strippedPaths) take(key string, folders int) (string, error) {
-	steps := strings.SplitN(key, "/", min(folders, len(key))+1)
-	if len(steps) <= folders {
-		return key, rpc.Errorf(rpc.Usage, "it lies in fewer than the %d folders that --strip leaves out: give a prefix that does not match it", folders)
+// strip returns a key without its first folders, which must be those that all other keys lose. With an error it returns the key.
+func (n *NameRestore) strip(key string) (string, error) {
+	steps := strings.SplitN(key, "/", min(n.Strip, len(key))+1)
+	if len(steps) <= n.Strip {
+		return key, rpc.Errorf(rpc.Usage, "it lies in fewer than the %d folders that --strip leaves out: give a prefix that does not match it", n.Strip)
 	}
-	rest := steps[folders]
-	sum, lost := merkle.Sum([]byte(rest)), unique.Make(strings.TrimSuffix(key, rest))
-	if other, found := taken[[16]byte(sum[:])]; found && other != lost {
-		return key, rpc.Errorf(rpc.Usage, "--strip gives it the path of %s: give a prefix that matches only one", other.Value()+rest)
+	rest := steps[n.Strip]
+	lost := strings.TrimSuffix(key, rest)
+	if n.stripped = cmp.Or(n.stripped, lost); lost != n.stripped {
+		return key, fmt.Errorf("--strip would merge the folders %.200q and %.200q: %w", n.stripped, lost, errMerges)
 	}
-	taken[[16]byte(sum[:])] = lost
 	return rest, nil
 }
 

@@ -56,8 +56,10 @@ type Store struct {
 	// Exclude matches the files and folders to leave out, of which nobody is told.
 	Exclude  Globs
 	Progress Progress
+	// DryRun, unless it is nil, keeps the job from changing anything.
+	DryRun *DryRun
 
-	dry        bool       // see [Preview]
+	mirrors    bool       // so the keys that its files clash with are removed
 	publisher  *publisher // nil unless the files go into a name
 	reporting  sync.Mutex
 	unreported unreported // guarded by reporting
@@ -72,6 +74,7 @@ type upload struct {
 	info  fs.FileInfo
 	err   error // that makes it pointless to try
 	tally *tally
+	mount string // see [mountNote]; only a mirror has one
 
 	origin    origin
 	contested bool  // another file of the run has the same name
@@ -147,8 +150,12 @@ func (s *Store) finish(ctx context.Context, u upload, result Result, sum client.
 	if err == nil {
 		err = s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
 	}
-	if err == nil {
+	if err == nil && s.DryRun == nil {
 		err = remove(ctx, u, sum, pieces...)
+	} else if err == nil {
+		if err = checkRemovable(u); err == nil {
+			s.tell(WouldDelete, u.path, result.Size)
+		}
 	}
 	if err != nil {
 		result.Err = fmt.Errorf("stored, but not removed: %w", err)
@@ -184,7 +191,10 @@ const separator = string(filepath.Separator)
 // put stores a file, and notes in u how it was when it was opened.
 func (s *Store) put(ctx context.Context, u *upload, r *Result) (err error) {
 	opts := append(s.optionsFor(*u), client.WithRoot(&r.Root), client.WithEnds(&r.Ends))
-	if r.Term = s.Term; u.isStream() {
+	if r.Term = s.Term; s.DryRun != nil {
+		r.Size = u.size()
+		return s.search(ctx, *u)
+	} else if u.isStream() {
 		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)
 		return err
 	} else if s.List != nil {
@@ -345,6 +355,10 @@ func (s *Store) stream(ctx context.Context, path string) io.Reader {
 }
 
 func (s *Store) report(u upload, r *Result) error {
+	if s.DryRun != nil && r.Err == nil {
+		s.tell(actionOn(*r), r.Path, r.Size)
+		return nil
+	}
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
 	if s.publisher != nil {

@@ -78,7 +78,9 @@ func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client
 // Temporary content never stands for a store, which must last for good, or for a whole term from now.
 func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.Content, opts []client.PutOption) (_ client.Content, isOld bool, err error) {
 	var content client.Content
-	if u.isStream() {
+	if u.isStream() && s.DryRun != nil {
+		return content, false, s.search(ctx, u)
+	} else if u.isStream() {
 		content, err = p.client.Upload(ctx, s.stream(ctx, u.path), opts...)
 	} else if file, openErr := s.open(u); openErr != nil {
 		return content, false, openErr
@@ -93,7 +95,9 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 			}
 			opts = append(opts, client.WithTerm(0)) // The name would refuse these bytes with a term.
 		}
-		if content, err = p.client.UploadOpened(ctx, file, opts...); err == nil && same && u.hasChanged() {
+		if s.DryRun != nil && (u.size() > client.MaxPacked || s.Term.IsTemporary() && u.size() > 0) { // Any other upload stays in memory.
+			return content, false, s.search(ctx, u)
+		} else if content, err = p.client.UploadOpened(ctx, file, opts...); err == nil && same && u.hasChanged() {
 			err = client.ErrChanged
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"time"
+	"path"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -23,11 +23,16 @@ type entry struct {
 type walked struct {
 	path, tag string
 	info      fs.FileInfo
-	skipped   []string             // the names of which [Store.Skipped] was told
-	empty     map[string]time.Time // the folders in it that gave no entry, and when each last changed
+	skipped   []string // the names of which [Store.Skipped] was told
 
 	reaching []reachingGlob
 	excluded bool // something in it is
+
+	// Only a mirror fills these in, by the names of folders.
+	empty         map[string]bool   // those that gave no entry
+	mounts        map[string]uint64 // see [walked.noteFolder]
+	mountsUnknown bool
+	states        map[string]uint64 // see [walked.noteFile]
 }
 
 // uploadOf returns all that is known of an entry's file now.
@@ -42,6 +47,9 @@ func (s *Store) uploadOf(e *entry) (u upload) {
 	}
 	if u.contested = e.contested; e.in != nil {
 		u.top, u.named, u.origin.Folder = e.in.path, e.in.info, e.in.tag
+		if s.mirrors {
+			u.mount = e.in.mountOf(e.name)
+		}
 	}
 	return u
 }
@@ -86,7 +94,7 @@ func (s *Store) expand(ctx context.Context, path string, isAlone bool) []*entry 
 		s.Skipped(path)
 		return nil
 	} else if err == nil && info.IsDir() {
-		top := &walked{path: path, tag: folderTag(path), info: info, empty: map[string]time.Time{}, reaching: s.Exclude.writtenFromAbove(path)}
+		top := s.newWalked(path, info)
 		if found := s.walk(ctx, top, path, "", nil); len(found) > 0 || !top.excluded {
 			return found
 		}
@@ -104,6 +112,14 @@ func (s *Store) expand(ctx context.Context, path string, isAlone bool) []*entry 
 	return []*entry{{name: u.name, size: u.size(), full: u}}
 }
 
+func (s *Store) newWalked(path string, info fs.FileInfo) *walked {
+	w := &walked{path: path, tag: folderTag(path), info: info, reaching: s.Exclude.writtenFromAbove(path)}
+	if s.mirrors {
+		w.empty, w.mounts, w.states = map[string]bool{}, map[string]uint64{}, map[string]uint64{}
+	}
+	return w
+}
+
 // walk appends the files at and below a folder, whose names begin with prefix.
 func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, found []*entry) []*entry {
 	failure := func(path, name string, err error) *entry {
@@ -114,6 +130,8 @@ func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, fo
 		unread := failure(folder, prefix+".", err)
 		unread.full.origin.Unread = top.tag + "/" + prefix
 		return append(found, unread)
+	} else if s.mirrors {
+		top.noteFolder(folder, path.Clean(prefix))
 	}
 	for i, file := range listed {
 		listed[i] = nil // A folder may have a million.
@@ -128,8 +146,8 @@ func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, fo
 			}
 		case file.IsDir():
 			before := len(found)
-			if found = s.walk(ctx, top, path, name+"/", found); len(found) == before && err == nil {
-				top.empty[name] = info.ModTime()
+			if found = s.walk(ctx, top, path, name+"/", found); len(found) == before && s.mirrors {
+				top.empty[name] = true
 			}
 		case err != nil:
 			found = append(found, failure(path, name, err))
@@ -140,7 +158,9 @@ func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, fo
 			found = append(found, failure(path, name, errNotFollowed))
 		default:
 			s.Progress.add().setSize(info.Size())
-			found = append(found, &entry{name: name, size: info.Size(), in: top})
+			if found = append(found, &entry{name: name, size: info.Size(), in: top}); s.mirrors {
+				top.noteFile(prefix, info)
+			}
 		}
 	}
 	return found

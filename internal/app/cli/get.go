@@ -20,7 +20,9 @@ func newGet() *cobra.Command {
 		Short: "Fetch a file, or all the files of a list or a name",
 		Long: `Fetch a file, or all the files of a list that "holdfast put" printed, or of a name.
 A name is restored as a list is, and each file gets its whole path within the name,
-less the folders that --strip leaves out.
+less the folders that --strip leaves out, which must be the same for all. If an earlier
+restore of the name left files in the folder that this one lacks, they are listed, and
+nothing is written.
 
 Every byte is checked against its content ID before it is written, and a file gets
 its name only when it is whole. With -o, a large file that was interrupted

@@ -34,17 +34,16 @@ func putName(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bul
 	name, folder, err := openName(c, arg)
 	if err = cmp.Or(err, checkFolder(folder, paths)); err != nil {
 		return err
+	} else if o.mirror && strings.HasSuffix(arg, "/") { // as when a script's variable is empty
+		return usagef("%q ends in a slash, so a folder may be missing: to mirror all of %q, give just that", arg, strings.TrimRight(arg, "/"))
 	}
 	folder = strings.TrimSuffix(folder, "/")
 	var version uint64
 	var removed []string
 	err = reportStores(cmd, job, o, func() (err error) {
-		switch {
-		case o.dryRun:
-			return preview(cmd, c, job).Publish(ctx, name, folder, paths, o.mirror)
-		case o.mirror:
+		if o.mirror {
 			removed, version, err = job.Mirror(ctx, c, name, folder, paths)
-		default:
+		} else {
 			version, err = job.Publish(ctx, c, name, folder, paths)
 		}
 		return err
@@ -95,6 +94,15 @@ func getName(ctx context.Context, cmd *cobra.Command, job *bulk.NameRestore, arg
 	}
 	job.Moved = func(moved bulk.Moved) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: the name has %s as both a file and a folder: the later is restored there, and the earlier as %s\n", printable(moved.From), printable(moved.To))
+	}
+	job.LeftOver = func(path string) {
+		_ = printResult(cmd, struct { // The command fails in any case.
+			Path    string `json:"path"`
+			RawPath []byte `json:"raw_path,omitempty"`
+			Code    string `json:"code"`
+			Cause   string `json:"cause"`
+			Error   string `json:"error"`
+		}{path, bulk.RawPath(path), "failed", "left_over", "an earlier restore left it, and this version lacks it"}, "left over  %s\n", printable(path))
 	}
 	var gaps client.Gaps
 	err = reportRestores(cmd, job.Restore, bulk.List{}, quiet, func() (err error) {

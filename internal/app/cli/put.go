@@ -35,7 +35,8 @@ up to 128 KiB are packed together, and have no content ID. LABEL/FOLDER puts the
 under that folder, or gives standard input that path. Anyone may read a name.
 
 --mirror makes the name, or its FOLDER, just what the folders have, in one version. If a file
-or a folder cannot be read or stored, or a folder seems not to be mounted, it changes nothing.
+or a folder cannot be read or stored, changes meanwhile, or was on a disk that is no longer
+mounted, it changes nothing.
 Paths that are excluded, or refused as secrets or links, stay as the name has them.
 
 --keep stores the files for a term, counted from the start of each one's upload, and not for good.
@@ -50,7 +51,8 @@ Where the system does not show a file's writers, --min-age must be given.
 
 Anyone can read what is stored, for ever. So a private key, a wallet or one of
 Holdfast's own secrets fails, and so does a plain tar that has one. Compressed files
-are not searched. Leave keys out with --exclude.
+are not searched. Leave keys out with --exclude, whose patterns match below each folder.
+One that is not understood, or leaves out an argument or all of its files, is exit 2.
 
 A link in a folder is not followed, and counts as a failure. Only files' paths and
 bytes are stored: not their modes or times, nor empty folders.
@@ -78,7 +80,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 	// --mirror makes a restore give the folder as it is, and not every file that it ever had. It is off because it takes paths out
 	// of the name. Turn it on for a database's folder. See journal/removing-and-mirroring.md.
 	cmd.Flags().BoolVar(&o.mirror, "mirror", false, "with --name, also remove the paths that the folders no longer have, all in one version")
-	cmd.Flags().BoolVar(&o.dryRun, "dry-run", false, "only show what would be stored, kept, removed or refused")
+	cmd.Flags().BoolVar(&o.dryRun, "dry-run", false, "only show what would be stored, kept, removed, deleted or refused")
 	term := addKeepFlag(cmd, "keep the files only for this long, such as 7d (default for good)")
 	allowSecrets := addAllowSecretsFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
@@ -111,10 +113,13 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 					job.Except = append(job.Except, info)
 				}
 			}
+			if o.dryRun {
+				job.DryRun = dryRun(cmd, c)
+			}
 			if cmd.Flags().Changed("name") {
 				return putName(ctx, cmd, c, job, paths, *name, o)
 			}
-			return put(ctx, cmd, c, job, paths, o)
+			return reportStores(cmd, job, o, func() error { job.Run(ctx, paths); return nil })
 		}, client.WithSource(*source), client.WithSecretsAllowed(*allowSecrets))
 	}
 	return cmd
@@ -137,20 +142,9 @@ type putOptions struct {
 	quiet, mirror, dryRun bool
 }
 
-func put(ctx context.Context, cmd *cobra.Command, c *client.Client, job *bulk.Store, paths []string, o putOptions) error {
-	run := job.Run
-	if o.dryRun {
-		run = preview(cmd, c, job).Run
-	}
-	if info, err := os.Stat(o.listPath); err == nil && o.dryRun { // It is not opened, but would not be stored.
-		job.Except = append(job.Except, info)
-	}
-	return reportStores(cmd, job, o, func() error { run(ctx, paths); return nil })
-}
-
-// preview prints lines that cannot pass for those of a list.
-func preview(cmd *cobra.Command, c *client.Client, job *bulk.Store) bulk.Preview {
-	return bulk.Preview{Store: job, Client: c, Tell: func(action bulk.Action, path string, size int64) {
+// dryRun prints lines that cannot pass for those of a list.
+func dryRun(cmd *cobra.Command, c *client.Client) *bulk.DryRun {
+	return &bulk.DryRun{Client: c, Tell: func(action bulk.Action, path string, size int64) {
 		_ = printResult(cmd, struct { // Nothing hangs on it.
 			Path    string      `json:"path"`
 			RawPath []byte      `json:"raw_path,omitempty"`
@@ -160,27 +154,41 @@ func preview(cmd *cobra.Command, c *client.Client, job *bulk.Store) bulk.Preview
 	}}
 }
 
+// openList gives a job its list. It returns nil if there is none, or a dry run finds that it has yet to be made.
+func openList(job *bulk.Store, path string, stdout fs.FileInfo) (*bulk.ListFile, error) {
+	open := bulk.OpenListFile
+	if path == "" {
+		return nil, nil
+	} else if err := job.CheckSpelling(path); err != nil {
+		return nil, err
+	} else if job.DryRun != nil {
+		open = bulk.TryListFile
+	}
+	list, err := open(path)
+	if list == nil {
+		return nil, err
+	}
+	listed, err := list.Read()
+	if os.SameFile(stdout, list.Info) {
+		err = usagef("the output is redirected to the file that --list names; leave the redirection out")
+	}
+	if err != nil {
+		list.Close()
+		return nil, err
+	}
+	job.Except, job.List, job.Listed = append(job.Except, list.Info), list, listed.Items
+	return list, nil
+}
+
 // reportStores has a job's files reported while run carries it out.
 func reportStores(cmd *cobra.Command, job *bulk.Store, o putOptions, run func() error) error {
 	stdout := regularFile(cmd.OutOrStdout())
 	job.Except = append(job.Except, stdout)
-	var list *bulk.ListFile
-	if listPath := o.listPath; listPath != "" && !o.dryRun {
-		err := job.CheckSpelling(listPath)
-		if err != nil {
-			return err
-		} else if list, err = bulk.OpenListFile(listPath); err != nil {
-			return err
-		}
+	list, err := openList(job, o.listPath, stdout)
+	if err != nil {
+		return err
+	} else if list != nil {
 		defer list.Close()
-		if job.Except = append(job.Except, list.Info); os.SameFile(stdout, list.Info) {
-			return usagef("the output is redirected to the file that --list names; leave the redirection out")
-		}
-		listed, err := list.Read()
-		if err != nil {
-			return err
-		}
-		job.List, job.Listed = list, listed.Items
 	}
 	bar := showProgress(cmd, &job.Progress, o.quiet)
 	defer bar.close()
@@ -201,7 +209,7 @@ func reportStores(cmd *cobra.Command, job *bulk.Store, o putOptions, run func() 
 		}
 		return err
 	}
-	err := run()
+	err = run()
 	if !firstEnd.IsZero() && !wantsJSON(cmd) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: stored for %v, and kept until %s\n", job.Term, firstEnd.Format(time.RFC3339))
 	}

@@ -43,7 +43,7 @@ func TestAFileIsRemovedOnlyOnceItsLineIsSynced(t *testing.T) {
 			}
 			return os.Remove(list)
 		}}}
-		err := put(t.Context(), cmd, nil, job, []string{file}, putOptions{listPath: list, quiet: true})
+		err := reportStores(cmd, job, putOptions{listPath: list, quiet: true}, func() error { job.Run(t.Context(), []string{file}); return nil })
 		if _, gone := os.Stat(file); (gone != nil) != syncs || (err == nil) != syncs {
 			t.Errorf("the list can be synced: %v; put gave %v, and the file %v", syncs, err, gone)
 		}

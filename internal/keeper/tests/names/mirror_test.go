@@ -77,7 +77,6 @@ func TestAMirrorIsOneVersionWithJustTheFoldersFiles(t *testing.T) {
 		files := smallFiles(100) // which take two steps
 		maps.Copy(files, rig.Contents{"same": "3", "changed": "9", "file/large": string(rig.Random(200_000)), "folder": "10"})
 		dir := folderOf(s, files)
-		s.Must(os.Mkdir(filepath.Join(dir, "wal"), 0o700))
 		m := mirror(s, t.Context(), nil, nil, dir)
 		if m.err != nil || m.version != 3 || len(m.stored) != len(files) || fmt.Sprint(m.removed) != "[db/file db/folder/a db/gone db/wal/1]" {
 			t.Errorf("the mirror gave %+v", m)
@@ -112,7 +111,6 @@ func TestAMirrorOfADoubtfulSourceChangesNothing(t *testing.T) {
 		s.Write(s.OpenName("n"), files)
 		good := func() string { return folderOf(s, rig.Contents{"a": "new", "old/deep/a": "3"}) }
 		unmounted, vanishing := folderOf(s, rig.Contents{"a": "new", "old/": ""}), good()
-		s.Must(os.Chtimes(filepath.Join(unmounted, "old"), time.Time{}, time.Now().Add(-time.Hour)))
 		for i := range 100 { // They are in the step after that of the link.
 			s.Must(os.WriteFile(filepath.Join(vanishing, fmt.Sprint("z", i)), rig.Random(100_000), 0o600))
 		}
@@ -228,13 +226,13 @@ func TestARestoreInBatchesKeepsAFileWithTheFolderOfItsPath(t *testing.T) {
 	})
 }
 
-func TestPathsThatStripMakesOneNeverBothPassForRestored(t *testing.T) {
+func TestAFileAboveTheFoldersThatStripLeavesOutFailsAlone(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
-		s.Write(s.OpenName("n"), rig.Contents{"a/x": "1", "b/x": "2", "c/y": "3", "d/x": "44", "top": "5"})
+		s.Write(s.OpenName("n"), rig.Contents{"a/x": "1", "a/y": "3", "top": "5"})
 		for _, replace := range []bool{false, true} {
 			failed, got := restoreInPairs(s, t.Context(), &bulk.NameRestore{Strip: 1}, replace)
-			if strings.Join(failed, " ") != "b/x d/x top" || !maps.Equal(got, rig.Contents{"x": "1", "y": "3"}) {
+			if strings.Join(failed, " ") != "top" || !maps.Equal(got, rig.Contents{"x": "1", "y": "3"}) {
 				t.Errorf("%q failed, and the folder has %q", failed, got)
 			}
 		}
@@ -257,28 +255,41 @@ func hideLeafOf(s *rig.Swarm, key string) (await func()) {
 }
 
 func TestAFileFromAGapThatClosesNeverReplacesAnotherUnseen(t *testing.T) {
-	for _, c := range []struct {
-		how                string
-		strip              int
-		path, failed, kept string
-	}{
-		{"strip", 1, "1000", "a/1000", "other"},
-		{"a link", 0, "a/1000", "b/1000", "1000"},
-	} {
-		simtest.RunNamed(t, c.how, func(t *testing.T) {
-			s, files := rig.NewSwarm(t), numbered("a/")
-			files["b/1000"] = "other"
-			s.Write(s.OpenName("n"), files)
-			defer hideLeafOf(s, "a/1000")()
-			job := &bulk.NameRestore{Strip: c.strip, Batch: len(files), Into: folderOf(s, rig.Contents{"a/": ""})}
-			s.Must(os.Symlink("a", filepath.Join(job.Into, "b")))
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-			defer cancel()
-			if failed, got := restoreInPairs(s, ctx, job, true); strings.Join(failed, " ") != c.failed || got[c.path] != c.kept || len(got) != len(files)-1 {
-				t.Errorf("%q failed, and %s has %q, among %d files", failed, c.path, got[c.path], len(got))
+	simtest.Run(t, func(t *testing.T) {
+		s, files := rig.NewSwarm(t), numbered("a/")
+		files["b/1000"] = "other"
+		s.Write(s.OpenName("n"), files)
+		defer hideLeafOf(s, "a/1000")()
+		job := &bulk.NameRestore{Batch: len(files), Into: folderOf(s, rig.Contents{"a/": ""})}
+		s.Must(os.Symlink("a", filepath.Join(job.Into, "b")))
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		if failed, got := restoreInPairs(s, ctx, job, true); strings.Join(failed, " ") != "b/1000" || got["a/1000"] != "1000" || len(got) != len(files)-1 {
+			t.Errorf("%q failed, and a/1000 has %q, among %d files", failed, got["a/1000"], len(got))
+		}
+	})
+}
+
+func TestAFolderFromAGapThatClosesIsNotMergedByStrip(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, files := rig.NewSwarm(t), numbered("b/")
+		files["a/1000"] = "other"
+		s.Write(s.OpenName("n"), files)
+		defer hideLeafOf(s, "a/1000")()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		var failed []string
+		job := &bulk.NameRestore{Client: s.ClientOf(s.Operator), Version: s.SnapshotOf("n"), Strip: 1, Into: t.TempDir()}
+		job.Restore = &bulk.Restore{Source: bulk.From(s.Client), Replace: true, Report: func(r bulk.Result) {
+			if r.Err != nil {
+				failed = append(failed, r.Path)
 			}
-		})
-	}
+		}}
+		_, err := job.Run(ctx)
+		if got, _ := os.ReadFile(filepath.Join(job.Into, "1000")); strings.Join(failed, " ") != "a/1000" || string(got) != "1000" {
+			t.Errorf("%q failed, and 1000 has %q: %v", failed, got, err)
+		}
+	})
 }
 
 func TestALostFileHoldsUpNoLaterBatchOfARestore(t *testing.T) {
