@@ -90,7 +90,7 @@ func TestTheConfigIsLeftAloneUnderANameThatItTakesAfterTheWalk(t *testing.T) {
 		check(t, err)
 		sink := &memory{}
 		job := &Store{Sink: sink, Remove: true, Except: []os.FileInfo{config}, Report: func(Result) error { return nil }}
-		uploads := job.expand(t.Context(), named)
+		uploads := job.expand(t.Context(), named, true)
 		check(t, errors.Join(os.Remove("blocks/key"), give(filepath.Join(dir, "config"), "blocks/key")))
 		job.storeAll(t.Context(), uploads, false)
 		if _, stored := sink.files.Load(cidOf("a secret")); stored {
