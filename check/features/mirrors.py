@@ -2,6 +2,7 @@
 import functools
 import itertools
 import os
+import pathlib
 import random
 
 from faults import Faults
@@ -15,7 +16,9 @@ LATEST = "P343 a mirror that exits 0 has made the version that it prints"
 UNMOUNTED = "P344 a mirror of an empty folder changes nothing"
 REMOVED = "P337 rm takes out its paths and no others"
 LOGGED = "P339 log has every version"
-RULES = [WHOLE, LATEST, UNMOUNTED, REMOVED, LOGGED]
+UNMIXED = "P15 a restore over another version that exits 0 leaves just its own"
+EXCLUDED = "P15 a put that exits 0 has stored all that its patterns leave"
+RULES = [WHOLE, LATEST, UNMOUNTED, REMOVED, LOGGED, UNMIXED, EXCLUDED]
 
 State = dict[str, str]  # each path's digest
 
@@ -71,8 +74,34 @@ class Stories(Teller):
         need((state := self.state_of(label)) is not None, "the name cannot be read")
         self.expect(REMOVED, state, rest, *([] if succeeded(call) else states))
 
+    def update_a_copy(self, r: random.Random, folder: str) -> None:
+        """Restores each of two versions into one folder. After a refusal it deletes the files that were named, as the guide says."""
+        label = f"copy-{next(self.numbers)}"
+        states: list[State] = []
+        with scratch(self.chaos) as copy:
+            for _ in range(2):
+                need(succeeded(call := self.mirror(r, label, states, False)), call)
+                call, out = self.cli("get", "--json", "--name", label, "--replace", "--into", copy)
+                if left_over := [line["path"] for line in lines(out) if line.get("cause") == "left_over"]:
+                    for path in left_over:
+                        os.remove(os.path.join(copy, path))
+                    call, _ = self.cli("get", "--name", label, "--replace", "--into", copy)
+                need(succeeded(call), call)
+                files = [file for file in pathlib.Path(copy).rglob("*") if file.is_file() and file.name != ".holdfast-restored"]
+                self.expect(UNMIXED, {str(file.relative_to(copy)): digest(file.read_bytes()) for file in files}, states[-1])
+
+    def exclude(self, r: random.Random, folder: str) -> None:
+        """The pattern also matches a folder above the source."""
+        label, data = f"exclude-{next(self.numbers)}", r.randbytes(300)
+        with scratch(self.chaos) as top:
+            for path in "block", "cache/scratch":
+                File(data).write(os.path.join(top, "cache", "node", path))
+            call, _ = self.cli("put", "--name", label, "--exclude", "cache/**", "cache/node", folder=top)
+        need(succeeded(call) and (state := self.state_of(label)) is not None, call)
+        self.expect(EXCLUDED, state, {"block": digest(data)})
+
 
 def play(chaos: Faults) -> None:
     s = Stories(chaos)
-    with running(chaos, *[(functools.partial(unless_cut_short, story), 1) for story in (s.race, s.remove)]):
+    with running(chaos, *[(functools.partial(unless_cut_short, story), 1) for story in (s.race, s.remove, s.update_a_copy, s.exclude)]):
         chaos.lanes(6, lambda r: brief_outage(chaos, r, chaos.keepers, 1), lambda r: brief_outage(chaos, r, chaos.hosts, 2))
