@@ -35,7 +35,7 @@ var calls = []any{
 	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, ConfirmCopy, Abandon, Reserve, Unreserve, Lookup, Complain,
 	ReadName, ListNames, ListHeads, QueueForName, SaveCommitNote, ShowCommitNotes,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
-	AnnounceSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
+	AnnounceSet, PreviewSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
 	ListOperators, ShowUsage, SetQuota, ListFailedJoins,
 	ProveBySum, PutTags, FetchTags, ShowTags, GiveSecrets,
 }

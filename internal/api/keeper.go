@@ -58,6 +58,8 @@ var (
 	AnnounceSet = rpc.Call[identity.SignedSet, rpc.None]{Path: "/v1/set/announce", From: identity.Admin, Class: rpc.Control}
 	// Revoke adds keys to those that nobody may trust.
 	Revoke = rpc.Call[identity.Signed[identity.Revocations], rpc.None]{Path: "/v1/revoke", From: identity.Admin, Class: rpc.Control, Limit: identity.MaxRevoked}
+	// PreviewSet returns what would keep the swarm from taking a file under a set that has yet to be signed, or "" if nothing would.
+	PreviewSet = rpc.Call[identity.Set, Limit]{Path: "/v1/set/preview", From: identity.Admin, Class: rpc.Control}
 	// CheckRevocable is a Conflict while a lost catalog could need what some removed keeper has signed.
 	CheckRevocable = rpc.Call[identity.ID, rpc.None]{Path: "/v1/revocable", From: identity.Admin, Class: rpc.Control}
 	// Revoked returns the lists so far.

@@ -18,10 +18,12 @@ type PingRequest struct {
 	SetNumber uint64 `cbor:"4,keyasint,omitempty"`
 	// Generation is that of the caller's catalog. If it is given, a host whose mark is of a later one returns the mark.
 	Generation uint64 `cbor:"5,keyasint,omitempty"`
-	// Keep is the free bytes that uploads must leave for repairs. Only the host's own keeper gives it.
+	// Keep is the bytes that uploads must leave empty for repairs. Only the host's own keeper gives it.
 	Keep *int64 `cbor:"6,keyasint,omitempty"`
 	// KeptOnDisk comes with Keep. It is what the other hosts on the same disk keep.
 	KeptOnDisk int64 `cbor:"35,keyasint,omitempty"`
+	// KeepExtra does too. It is how much more old trash must give up, since other hosts lack their room for repairs.
+	KeepExtra int64 `cbor:"36,keyasint,omitempty"`
 	// SaveMark makes the ping fail unless the host has that mark, or a later one, on its disk.
 	SaveMark *identity.Signed[group.Mark]  `cbor:"20,keyasint,omitempty"`
 	Charges  []identity.Signed[ChargePage] `cbor:"21,keyasint,omitempty"` // to be saved with it
@@ -71,6 +73,10 @@ type PingReply struct {
 
 	Trashed   int    `cbor:"12,keyasint,omitempty"` // shelves that it has dropped within a day
 	Untrashed uint64 `cbor:"13,keyasint,omitempty"` // the number of the last RestoreTrash that it obeyed
+	// TrashWithheld is the bytes of trash that is past its day and that the keepers have not released, if the host is short of room.
+	// TrashUnanswered means that too few of them answered when it last asked.
+	TrashWithheld   int64 `cbor:"37,keyasint,omitempty"`
+	TrashUnanswered bool  `cbor:"38,keyasint,omitempty"`
 
 	Version Version    `cbor:"50,keyasint,omitzero"`
 	Roster  PageDigest `cbor:"70,keyasint,omitempty"` // of its latest page

@@ -26,7 +26,7 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 		h.applyNews(*req.News)
 	}
 	if req.Keep != nil {
-		h.store.KeepForRepairs(*req.Keep, req.KeptOnDisk)
+		h.store.KeepForRepairs(shelf.Keep{Bytes: *req.Keep, ByOthers: req.KeptOnDisk, Extra: req.KeepExtra})
 	}
 	if req.SaveMark != nil {
 		h.state.keepCharges(req.Charges)
@@ -70,6 +70,9 @@ func (h *Host) pingReply() api.PingReply {
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()
 	v.Leaving, v.Shed = h.leaving(), h.store.Surplus()
 	v.Trashed, v.Untrashed = h.store.Trashed(), h.state.get().Untrashed
+	if asked, answered := h.trashNeeds.outcome(); asked {
+		v.TrashWithheld, v.TrashUnanswered = h.store.Withheld(), !answered
+	}
 	v.NoTally = h.state.get().Tally == nil
 	v.Damaged = sample(h.store.Damaged(), maxDamaged)
 	return v

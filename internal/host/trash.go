@@ -45,6 +45,13 @@ func (n *trashNeeds) age() time.Duration {
 	return time.Since(n.asked)
 }
 
+// outcome reports whether the keepers have been asked, and whether enough of them answered.
+func (n *trashNeeds) outcome() (asked, answered bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.asked.IsZero(), len(n.byShelf) > 0
+}
+
 func (n *trashNeeds) of(id group.ShelfID) api.Need {
 	n.mu.Lock()
 	defer n.mu.Unlock()

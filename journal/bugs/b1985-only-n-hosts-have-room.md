@@ -23,6 +23,8 @@ A second model reopened this. Keepers could refuse only where over n hosts are i
 The argument holds only for a network of just n hosts.
 Expected failure: `TestALossIsRepairedThoughAllButNHostsAreSmall` in `internal/keeper/tests/repair`. With no small host, the same steps left no slot lost.
 
+The [empty reserve](../an-empty-reserve.md) does not end it, since the large hosts keep theirs, and have a seat in every group. The expected failure showed in six runs of six.
+
 ## The refusal that was tried
 With over n invited hosts, `Admit` refused a store once the hosts outside the n largest could not hold a shelf of one more group. The expected failure still showed the bug, in three runs of three.
 And one small invited host that joined n large ones then stopped all their stores, in three runs of three, and switching it off would start them again. That is [B1440](b1440-one-full-host-stopped-all-stores.md) over again, so it was not kept.

@@ -11,7 +11,7 @@ The share of four fifths is of the sum that `view.Headroom` allows. But a store 
 If the last fifth lies on fewer than n hosts, or is what those keep for repairs, it is of no use.
 
 ## Fix
-The share also holds on each host: a temporary store passes over a host that would be left with less than a quarter as much room as it holds, beyond what it keeps for repairs (`keptForPermanent`).
+The share also holds on each host: a temporary store passes over a host that would be left with less than a quarter as much room as it holds, or than the store takes, beyond what it keeps for repairs (`keptForPermanent`).
 If only that rule leaves too few hosts, the refusal and `status` say that the network is full for temporary files.
 
 ## Cost

@@ -1,6 +1,6 @@
 # B490: outages of over a grace fill the hosts with trash, and leave no room for repairs
 
-Status: open. Effect: repair.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 Found by a model that tested fixes, in the attack on [B412](b412-short-outages-filled-the-hosts-with-trash.md). On real processes, 12 hosts with a `--space` were three fifths full, at 2 of 4.
@@ -12,10 +12,12 @@ A host that is away for over a grace is replaced, and those rebuilds rightly tak
 So each such outage takes as much room as the host held, for a day.
 
 ## Fix
-Stores now stop sooner. Outages tend to recur, so admission keeps free as much room again as hosts have moved to the trash in the last day. `status` warns once the room that is left for stores
-is less than that too. Hosts give their own counts, so guests' are ignored, and the room kept is at most a quarter of what the swarm holds.
+Each host keeps [an empty reserve](../an-empty-reserve.md) from the first store, with 0.6 of what it holds for outages. In the model that is enough for homes' outages, even in a swarm that was full before its first.
+`status` warns once the room that is left for stores is less than the last day's trash.
 
-That does not help a swarm that was full before its first outage, as in the runs above.
+An earlier fix kept as much room again as the last day's trash had taken. That did not help a swarm that was already full, as in the runs above.
+
+What is left is outages that are much worse than those. Seven full hosts heal a loss after three outages in a day, and not after twelve.
 
 ## Why it is a limit
 No complete fix is possible while P31 holds. A keeper cannot tell a host that will come back from one that will not, so after an outage of over a deadline P4 has made a second copy of each shelf.
@@ -34,14 +36,14 @@ The first does not mend the case that showed the bug, and gives a host that has 
 takes half of the deadline from the repair of every true loss.
 
 ## Cost
-A swarm with many outages holds up to a fifth less.
+Where disks are the limit a network holds 35% less.
 
 ## Tests
-`TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` in `internal/keeper/tests/repair`, `TestStoresLeaveRoomForRepairs` in `view`, and `TestTheWarningOfTrashComesBeforeStoresStop` in `report`.
+`TestAFullSwarmHasRoomForOutagesAndThenALoss` and `TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` in `internal/keeper/tests/repair`, `TestStoresLeaveRoomForRepairs` in `view`, and `TestTheWarningOfTrashComesBeforeStoresStop` in `report`.
 `TestOutagesOfOverAGraceLeaveRoomForRepairs` is the expected failure that shows the limit.
 
 ## Known issue
-A host that is away for over a grace (five minutes by default) is replaced, and when it comes back its old shelves keep their room in the trash for a day. If many hosts do that within a day, they can take all the free room.
+A host that is away for over a grace (five minutes by default) is replaced, and when it comes back its old shelves keep their room in the trash for a day. Hosts keep room for the usual outages of homes. If most of a full network is away in turn within a day, that can still take all of it.
 `status` warns of it, and then stores stop. If the outages go on, a further loss is not repaired until that day is over. Add hosts or raise `--space`, and keep restarts shorter than a grace.
 
 ## A fix that was undone

@@ -69,6 +69,25 @@ func censusOf(set identity.Set, hosts []api.HostReport) Census {
 	return c
 }
 
+// preview is [censusOf], and then asks a keeper whether it would admit a file under the set. Only a keeper knows the hosts' links and disks.
+func (n *Network) preview(ctx context.Context, set identity.Set, hosts []api.HostReport) Census {
+	c := censusOf(set, hosts)
+	if len(c.Stops) > 0 || !set.Closed {
+		return c
+	}
+	var limit api.Limit
+	err := n.retryOrder(ctx, "no keeper has answered", func(keepers *api.Keepers) (err error) {
+		limit, err = api.Ask(ctx, keepers, api.PreviewSet, set)
+		return err
+	})
+	if err != nil {
+		c.Stops = append(c.Stops, fmt.Sprintf("It is not known whether stores would go on: %v.", err))
+	} else if limit != "" {
+		c.stop("with each seat on a host that may have it, the swarm would be at the limit of the %s %s.", limit.Owner(), limit)
+	}
+	return c
+}
+
 func (c *Census) stop(why string, args ...any) {
 	c.Stops = append(c.Stops, "Stores would be refused: "+fmt.Sprintf(why, args...))
 }
@@ -100,11 +119,11 @@ type Revocation struct {
 }
 
 // PlanRevocation works out what revoking an invitation would do to some hosts. It changes nothing.
-func (n *Network) PlanRevocation(v PrivateInvitation, hosts []api.HostReport) Revocation {
+func (n *Network) PlanRevocation(ctx context.Context, v PrivateInvitation, hosts []api.HostReport) Revocation {
 	after, set := n.record, n.currentSet()
 	after.revoke(v.ID)
 	set.RevokedInvitations = after.RevokedInvitations
-	plan := Revocation{Census: censusOf(set, hosts)}
+	plan := Revocation{Census: n.preview(ctx, set, hosts)}
 	plan.Hosts, plan.Shelves = CountHostsOf(v.ID, hosts)
 	return plan
 }

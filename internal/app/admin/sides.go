@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -75,7 +76,7 @@ func hostsWithRoom(hosts []api.HostReport) map[identity.InvitationID]int {
 
 // ProposeSides returns the fewest sides under which nothing would stop, with their hosts shared out as evenly as it can.
 // It returns none if it finds no such sides.
-func (n *Network) ProposeSides(hosts []api.HostReport) identity.Sides {
+func (n *Network) ProposeSides(ctx context.Context, hosts []api.HostReport) identity.Sides {
 	sizes, invitations := hostsWithRoom(hosts), n.inForce(hosts)
 	slices.SortStableFunc(invitations, func(a, b PrivateInvitation) int { return cmp.Compare(sizes[b.ID], sizes[a.ID]) })
 	for count := 2; count <= min(len(invitations), identity.MaxSides); count++ {
@@ -84,7 +85,7 @@ func (n *Network) ProposeSides(hosts []api.HostReport) identity.Sides {
 			smallest := slices.Index(totals, slices.Min(totals))
 			sides[smallest], totals[smallest] = append(sides[smallest], v.ID), totals[smallest]+sizes[v.ID]
 		}
-		if census, err := n.PlanSides(withoutFirst(sides), hosts); err == nil && len(census.Stops) == 0 {
+		if census, err := n.PlanSides(ctx, withoutFirst(sides), hosts); err == nil && len(census.Stops) == 0 {
 			return sides[1:]
 		}
 	}
@@ -120,12 +121,12 @@ func (n *Network) FindSides(names [][]string, hosts []api.HostReport) (identity.
 }
 
 // PlanSides works out what some sides, or none, would do to some hosts once the network is closed. It changes nothing.
-func (n *Network) PlanSides(sides identity.Sides, hosts []api.HostReport) (Census, error) {
+func (n *Network) PlanSides(ctx context.Context, sides identity.Sides, hosts []api.HostReport) (Census, error) {
 	set := n.closedWith(sides)
 	if err := checkSides(sides, set.Code); err != nil {
 		return Census{}, usagef("%v", err)
 	}
-	census := censusOf(set, hosts)
+	census := n.preview(ctx, set, hosts)
 	for _, code := range set.EarlierCodes {
 		if err := checkSides(sides, code); err != nil {
 			census.Stops = append(census.Stops, fmt.Sprintf("One invitation could take the files that are stored under an earlier code: %v.", err))

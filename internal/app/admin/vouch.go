@@ -68,13 +68,13 @@ func (n *Network) PlanInviting(ctx context.Context, req InviteRequest) (guests [
 			return nil, Census{}, usagef("host %v is not one of the swarm's guests: see `holdfast status --json`", id)
 		}
 	}
-	return guests, n.censusAfter(req, hosts), config.WriteFile(n.invitePlanFile(), codec.MustMarshal(plan))
+	return guests, censusOf(n.setAfter(req), hosts), config.WriteFile(n.invitePlanFile(), codec.MustMarshal(plan))
 }
 
-func (n *Network) censusAfter(req InviteRequest, hosts []api.HostReport) Census {
+func (n *Network) setAfter(req InviteRequest) identity.Set {
 	set := n.currentSet()
 	set.Closed = set.Closed || req.Close
-	return censusOf(set, hosts)
+	return set
 }
 
 // InviteHosts gives a voucher to exactly the guests that [Network.PlanInviting] last returned, so that nobody
@@ -104,7 +104,7 @@ func (n *Network) InviteHosts(ctx context.Context, req InviteRequest) (guests []
 	if !req.Close || n.Closed() {
 		return guests, failed, nil
 	}
-	if stops := n.censusAfter(req, hosts).Stops; len(stops) > 0 {
+	if stops := n.preview(ctx, n.setAfter(req), hosts).Stops; len(stops) > 0 {
 		return guests, failed, rpc.Errorf(rpc.Failed, "the network stays open until more hosts are invited. %s", strings.Join(stops, " "))
 	}
 	return guests, failed, n.SetClosed(true)

@@ -186,7 +186,7 @@ invitation, or by ` + "`holdfast invitation hosts`.",
 			ctx, cancel := withTimeout()
 			defer cancel()
 			if hosts, err := network.Hosts(ctx); err == nil {
-				line.Revocation = new(network.PlanRevocation(line.PrivateInvitation, hosts))
+				line.Revocation = new(network.PlanRevocation(ctx, line.PrivateInvitation, hosts))
 				fmt.Fprintf(cmd.ErrOrStderr(), "Revoking %s makes guests of its %d hosts, which hold %d shelves. No file is lost.\n%s",
 					line.Name, line.Hosts, line.Shelves, describeCensus(line.Census))
 			} else if !*yes {

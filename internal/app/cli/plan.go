@@ -75,8 +75,11 @@ func describePlan(n plan.Network, f plan.Figures) string {
 
 	row("files\t%s in %s groups, %v", humanize.Comma(f.Files), humanize.Comma(f.Groups), n.Code)
 	row("a host holds\t%s", size(float64(f.HostBytes)))
-	if f.HostSpace > 0 {
-		row("and should offer\t%s, for its trash and standbys; with less it has more traffic", size(float64(f.HostSpace)))
+	row("and keeps empty\t%s, for repairs; stores stop at hosts that cannot", size(float64(f.HostReserve)))
+	if f.HostSpace > f.HostBytes+f.HostReserve {
+		row("and should offer\t%s, for its trash and standbys too; with less it has more traffic", size(float64(f.HostSpace)))
+	} else {
+		row("and should offer\t%s", size(float64(f.HostSpace)))
 	}
 	row("its traffic a month\t%s up and %s down, besides readers'", size(f.RepairBytes+f.ProofBytes), size(f.RepairBytes))
 	row("keepers\t%d, each taking in %s of proofs (%s a second in all)",

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -58,7 +59,7 @@ given --yes. Shelves in another side's seats then move, and give way to repair.`
 			if unknown != nil {
 				return unknown
 			}
-			return showSides(cmd, network, hosts)
+			return showSides(ctx, cmd, network, hosts)
 		} else if unknown != nil && !*yes && !*none {
 			return fmt.Errorf("nothing has changed, since nothing shows what would stop; --yes signs all the same: %w", unknown)
 		}
@@ -69,7 +70,7 @@ given --yes. Shelves in another side's seats then move, and give way to repair.`
 				return err
 			}
 		}
-		census, err := network.PlanSides(sides, hosts)
+		census, err := network.PlanSides(ctx, sides, hosts)
 		if err != nil {
 			return err
 		}
@@ -106,7 +107,7 @@ func splitEach(lists []string) (names [][]string) {
 }
 
 // showSides prints the sides that are signed, or else a command that would sign some.
-func showSides(cmd *cobra.Command, network *admin.Network, hosts []api.HostReport) error {
+func showSides(ctx context.Context, cmd *cobra.Command, network *admin.Network, hosts []api.HostReport) error {
 	noteIfOpen(cmd, network)
 	line := sidesLine{Sides: network.DescribeSides(network.Sides(), hosts), Signed: !network.SilentOnSides()}
 	text := describeSides(line.Sides)
@@ -114,7 +115,7 @@ func showSides(cmd *cobra.Command, network *admin.Network, hosts []api.HostRepor
 		return printResult(cmd, line, "%s", text)
 	}
 	command := "  holdfast invitation sides --dir " + cmd.Flag("dir").Value.String()
-	if line.Proposed = network.DescribeSides(network.ProposeSides(hosts), hosts); len(line.Proposed) == 0 {
+	if line.Proposed = network.DescribeSides(network.ProposeSides(ctx, hosts), hosts); len(line.Proposed) == 0 {
 		text += "No division was found under which stores would go on. Add hosts with another invitation.\n"
 	} else {
 		text += "These would do:\n" + describeSides(line.Proposed) + "To sign them:\n" + command

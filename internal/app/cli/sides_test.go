@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -28,6 +29,24 @@ func (n testNetwork) withHosts(counts map[string]int) {
 	api.Status.Handle(n.keeper, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) {
 		return api.SwarmReport{Hosts: hosts}, nil
 	})
+	n.limitedBy("")
+}
+
+func (n testNetwork) limitedBy(limit api.Limit) {
+	api.PreviewSet.Handle(n.keeper, func(context.Context, rpc.Caller, identity.Set) (api.Limit, error) { return limit, nil })
+}
+
+// B5014
+func TestNothingIsProposedOrSignedUnderWhichTheKeepersWouldAdmitNoFile(t *testing.T) {
+	n := newTestNetwork(t)
+	n.withHosts(map[string]int{"default": 30, "university": 30})
+	n.limitedBy(api.LimitLinks)
+	if out, err := runIn(t, n.dir, "invitation sides"); err != nil || !strings.Contains(out, "No division was found") {
+		t.Errorf("%v: %s", err, out)
+	}
+	n.wantRefused("invitation sides default university", "the hosts' links")
+	n.wantRefused("invitation revoke default", "the hosts' links")
+	n.run(n.dir, "invitation sides default university --yes")
 }
 
 func (n testNetwork) wantRefused(line, why string) {

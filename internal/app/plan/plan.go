@@ -47,8 +47,10 @@ type Figures struct {
 	Files     int64 `json:"files"`
 	Groups    int64 `json:"groups"`
 	HostBytes int64 `json:"host_bytes"`
-	// HostSpace is what a host should offer for that, its trash and its standbys. It is given only with outages.
-	HostSpace int64 `json:"host_space,omitempty"`
+	// HostSpace is what a host should offer for that and its reserve and, with outages, for its trash and its standbys.
+	HostSpace int64 `json:"host_space"`
+	// HostReserve is the part of that which stays empty for repairs.
+	HostReserve int64 `json:"host_reserve"`
 
 	Usable float64 `json:"usable_links"` // the share that can help in a storm
 	// StormHeal is the forecast by which keepers admit stores.
@@ -102,9 +104,9 @@ func (n Network) Figures() (Figures, error) {
 	f := Figures{Files: n.Bytes / n.FileSize, MostBytes: n.mostFiles() * n.FileSize}
 	held := n.holdings(f.Files)
 	f.HostBytes, f.Groups = n.hostBytes(f.Files), n.groups(f.Files)
-	if perDay, _ := n.outageRate(); perDay > 0 {
-		f.HostSpace = int64(float64(f.HostBytes) * (1 + trashDays*perDay))
-	}
+	perDay, _ := n.outageRate()
+	f.HostReserve = int64(float64(f.HostBytes) * forecast.Reserve(1/float64(n.Hosts)))
+	f.HostSpace = f.HostReserve + int64(float64(f.HostBytes)*(1+trashDays*perDay))
 	f.Usable = n.usable(f.Groups)
 	f.IndexBinds, f.IndexBytes = (f.MostBytes/n.FileSize+1)*n.entriesEach() > forecast.MaxFiles, held.Files*forecast.IndexBytes
 

@@ -10,10 +10,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/model"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
-// agedSpace is a host's space during the fill, for each byte that it should come to hold.
-const agedSpace = 1.25
+// agedSpace is a host's space during the fill, for each byte that it should come to hold. A seventh is to spare, beside its reserve.
+var agedSpace = (1 + forecast.Reserve(0)) * 8 / 7
 
 // limitSpaceByAge has a fill leave the hosts as churn would: each offers space in proportion to what the model's
 // hosts hold after a month. They get their usual space back when the swarm starts again for the storm.

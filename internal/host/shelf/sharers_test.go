@@ -24,7 +24,7 @@ func TestAStoreOnASharedDiskLeavesTheOthersTheirRoomForRepairs(t *testing.T) {
 		if !c.empty {
 			r.putAll()
 		}
-		r.store.KeepForRepairs(kept, 6*min(kept, r.store.Used()))
+		r.store.KeepForRepairs(Keep{Bytes: kept, ByOthers: 6 * min(kept, r.store.Used())})
 		fsys.SetCapacity(fsys.Used() + maxSlack + c.onDisk)
 		if got := r.store.Free(); got > c.free || got < c.free*3/5 {
 			t.Errorf("%s: it offers %d bytes, want %d", name, got, c.free)
@@ -37,7 +37,7 @@ func TestAHostThatIsAddedToAFullDiskLeavesTheOthersTheirRoomForRepairs(t *testin
 	const kept = 100_000
 	fsys := disktest.New()
 	r := newRig(t, fsys, Options{}, kept)
-	r.store.KeepForRepairs(kept, 6*kept)
+	r.store.KeepForRepairs(Keep{Bytes: kept, ByOthers: 6 * kept})
 	fsys.SetCapacity(fsys.Used() + maxSlack + 7*kept)
 	if forStores := r.store.Free() - kept; forStores > 0 {
 		t.Errorf("it offers stores %d bytes of the room for repairs", forStores)

@@ -33,23 +33,29 @@ func (s *Store) Free() int64 {
 	onDisk := s.space.diskFree()
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
-	onDisk = s.space.lessOthers(onDisk)
-	trash := s.space.trash.totals()
+	trash, keep := s.space.trash.totals(), s.space.keep
+	onDisk += trash.reclaimable
+	onDisk = max(onDisk-keep.ByOthers, min(onDisk, maxSlack+keep.Bytes)) - trash.reclaimable
 	return max(0, s.space.room(onDisk, trash, forSlots)+trash.reclaimable)
-}
-
-func (s *space) lessOthers(onDisk int64) int64 {
-	return max(onDisk-s.keptByOthers, min(onDisk, maxSlack+s.kept))
 }
 
 // FreeOnDisk returns how many more bytes of slots the disk would take, from all the stores on it together.
 func (s *Store) FreeOnDisk() int64 { return max(0, s.space.diskFree()-maxSlack) }
 
-// KeepForRepairs sets how many of the free bytes uploads must leave, and how many more of the disk's are for other stores on it. Rebuilds may take them.
-func (s *Store) KeepForRepairs(bytes, byOthers int64) {
+// Keep is the room that a store keeps for repairs. It is empty space and never trash, which gives way
+// only while the keepers answer. Rebuilds may take all of it.
+type Keep struct {
+	Bytes    int64 // that uploads must leave empty
+	ByOthers int64 // more of the disk, which they must leave for other stores on it
+	Extra    int64 // more that old trash gives up, for hosts that lack their own. Uploads may take it
+}
+
+// KeepForRepairs takes effect on uploads at once, and on the trash at the next [Store.EmptyTrash].
+func (s *Store) KeepForRepairs(k Keep) {
+	sane := func(bytes int64) int64 { return min(max(0, bytes), noLimit/4) }
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
-	s.space.kept, s.space.keptByOthers = bytes, max(0, byOthers)
+	s.space.keep = Keep{sane(k.Bytes), sane(k.ByOthers), sane(k.Extra)}
 }
 
 // NoHoles reports whether the store takes no new slots because it has a limit, and its disk has
@@ -164,6 +170,22 @@ func (s *space) yieldToLoweredLimit() (removed bool) {
 	return removed
 }
 
+// yieldToRepairs removes the oldest file of the trash that is past its day and of no use, if the room that is kept for repairs is not all empty.
+func (s *space) yieldToRepairs() (removed bool) {
+	s.reserving.Lock()
+	defer s.reserving.Unlock()
+	onDisk := s.diskFree()
+	s.mu.Lock()
+	wanted := !s.noHoles && s.room(onDisk, s.trash.totals(), forUploads) < s.keep.Extra
+	s.mu.Unlock()
+	if wanted {
+		if _, removed = s.trash.removeOldest(1, false); removed {
+			s.forgetFull()
+		}
+	}
+	return removed
+}
+
 // need is what room is wanted for.
 type need uint8
 
@@ -186,17 +208,16 @@ type space struct {
 	reserving sync.Mutex
 	untested  bool // for holes, though there is a limit
 
-	mu           sync.Mutex
-	sizes        map[group.ShelfID]int64
-	used         int64 // the sum of sizes
-	others       int64 // the host's own files, as they were at the start
-	sidecars     map[group.ShelfID]int64
-	inSidecars   int64 // the sum of those
-	reserved     int64 // for writes under way
-	kept         int64 // for repairs; see [Store.KeepForRepairs]
-	keptByOthers int64
-	fullUntil    time.Time
-	noHoles      bool
+	mu         sync.Mutex
+	sizes      map[group.ShelfID]int64
+	used       int64 // the sum of sizes
+	others     int64 // the host's own files, as they were at the start
+	sidecars   map[group.ShelfID]int64
+	inSidecars int64 // the sum of those
+	reserved   int64 // for writes under way
+	keep       Keep
+	fullUntil  time.Time
+	noHoles    bool
 	// overdraft is how far upkeep may go over a lowered limit, until the surplus
 	// has moved. Without it no shelf could be sealed, and all would have to move.
 	overdraft int64
@@ -235,9 +256,7 @@ func (s *space) reserve(n int64, need need) (release func(), err error) {
 		} else if _, removed := s.trash.giveWay(1); !removed {
 			return nil, ErrFull
 		}
-		s.mu.Lock()
-		s.fullUntil = time.Time{}
-		s.mu.Unlock()
+		s.forgetFull()
 	}
 }
 
@@ -261,14 +280,9 @@ func (s *space) take(n int64, need need) (taken, hopeless bool) {
 	onDisk := s.diskFree()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if need == forUploads {
-		onDisk = s.lessOthers(onDisk)
-	}
 	trash := s.trash.totals()
-	room := s.room(onDisk, trash, need)
-	left := room + trash.reclaimable - n
-	if hopeless = left < 0 || need == forUploads && left < s.kept; hopeless || room < n {
-		return false, hopeless
+	if room := s.room(onDisk, trash, need); room < n {
+		return false, room+trash.reclaimable < n
 	}
 	s.reserved += n
 	return true, false
@@ -280,7 +294,7 @@ func (s *space) release(n int64) {
 	s.reserved -= n
 }
 
-// room returns the bytes that are free without emptying the trash.
+// room returns the bytes that a need could take without emptying the trash.
 func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
 	if need != forUpkeep && s.noHoles {
 		return -trash.reclaimable // Emptying it would not help.
@@ -294,6 +308,9 @@ func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
 		}
 	} else if underLimit += s.overdraft; s.hasReserve {
 		underLimit -= batchRoom(minBatchPages)
+	}
+	if need == forUploads {
+		underLimit, onDisk = underLimit-s.keep.Bytes, onDisk-s.keep.Bytes-s.keep.ByOthers
 	}
 	return min(underLimit, onDisk) - s.reserved
 }
@@ -325,6 +342,12 @@ func (s *space) noticeFull(err error) error {
 		s.fullUntil = time.Now().Add(fullFor)
 	}
 	return err
+}
+
+func (s *space) forgetFull() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.fullUntil = time.Time{}
 }
 
 func (s *space) set(id group.ShelfID, size int64) {

@@ -23,13 +23,13 @@ func (t *trash) hasStayed(f *trashed, days int) bool {
 }
 
 // EmptyTrash removes the shelves that have been in the trash for a week and are not useful, and any
-// that a lowered limit has no room for. It leaves those that are needed, and saves the ages of all that stay.
+// that a lowered limit has no room for, or that lie in the room for repairs after their day. It leaves those that are needed, and saves the ages of all that stay.
 func (s *Store) EmptyTrash() error {
 	t := s.space.trash
 	for removed := true; removed; {
 		_, removed = t.removeOldest(trashDays, false)
 	}
-	for s.space.yieldToLoweredLimit() {
+	for s.space.yieldToLoweredLimit() || s.space.yieldToRepairs() {
 	}
 	return t.saveAges()
 }
@@ -47,12 +47,18 @@ func (s *space) wantsTrash() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	trash := s.trash.totals()
-	short := s.room(onDisk, trash, forUploads)-s.kept < ampleRoom*trash.dayOld
+	short := s.room(onDisk, trash, forUploads)-s.keep.Extra < ampleRoom*trash.dayOld
 	return trash.expired || s.loweredBy > 0 || trash.dayOld > 0 && short
 }
 
 // Overstayed returns how many shelves are past their first day in the trash, and keep their room because they are needed.
 func (s *Store) Overstayed() int { return s.space.trash.totals().overstayed }
+
+// Withheld returns the bytes of trash that are past their first day, and would not give way.
+func (s *Store) Withheld() int64 {
+	trash := s.space.trash.totals()
+	return trash.dayOld - trash.reclaimable
+}
 
 // beginMove keeps a file from giving up its room until end is called, or if the move then
 // has an error, until its week is over. The caller holds the store's transit lock.

@@ -157,7 +157,7 @@ func (s *Service) gradeOf(h *view.Host, w constraints) grade {
 
 func (s *Service) hasRoom(h *view.Host, w constraints) bool {
 	room := s.View().Room
-	return h.Status.Free >= w.room+room.KeptOn(h)+w.keptForPermanent(room, h)
+	return room.ForStores(h, h.Status.Free) >= w.room+w.keptForPermanent(room, h)
 }
 
 // limitsAmongFit returns the tightest limits under which the hosts that answer, have room and do not fail stores can fill

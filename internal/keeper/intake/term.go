@@ -86,12 +86,13 @@ func (s *Service) staysWithin(share float64, v *view.View, more underWay, sent b
 
 // keptForPermanent returns the bytes of a host's room that a store must leave for permanent files. Those need n hosts
 // with room, so the share holds on each host as well as in the sum, whose last fifth could lie on a few large ones.
+// On a small host that fifth may fit no file, so it is at least as large as the store.
 func (w constraints) keptForPermanent(room view.Room, h *view.Host) int64 {
 	if !w.term.IsTemporary() {
 		return 0
 	}
 	held := int64(h.Shelves-h.Unfilled)*room.Shelf + w.room
-	return int64(float64(held) * (1 - temporaryShare) / temporaryShare)
+	return max(w.room, int64(float64(held)*(1-temporaryShare)/temporaryShare))
 }
 
 // fitsOnlyPermanent reports whether the hosts have room for a store only if it has no term.

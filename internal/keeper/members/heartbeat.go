@@ -224,7 +224,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 	set, revoked := s.Self.Trust().SignedSet(), s.Self.Trust().Revocations()
 	req.SetNumber = s.Self.Trust().Set().Number
 	req.Keep = new(v.Room.KeptOn(v.Host(record.Num))) // Stores that are placed between two pings all count on the same room.
-	req.KeptOnDisk = v.Room.KeptBeside(v.Host(record.Num))
+	req.KeptOnDisk, req.KeepExtra = v.Room.KeptBeside(v.Host(record.Num)), v.Room.ExtraOn(v.Host(record.Num))
 	// A keeper that may deny files must hear at once of a copy of it that has been started elsewhere. Others
 	// can wait for the period, or two catalogs would each begin a generation at every beat.
 	if !v.Generation.WordWanted() {
@@ -320,6 +320,7 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
 	p.Version = reply.Version.Sanitized()
 	p.Trashed = min(max(0, reply.Trashed), maxTrashed)
+	p.TrashWithheld, p.TrashUnanswered = reply.TrashWithheld, reply.TrashUnanswered
 
 	num, leaving := h.record.Num, reply.Leaving || s.outOfReach(h.record)
 	if p.Shed != 0 {

@@ -42,7 +42,7 @@ func warnOfIndex(files int64, r *api.SwarmReport) {
 func (s *Service) reportGrowth(v *view.View, r *api.SwarmReport) {
 	headroom := v.Headroom(s.CurrentSettings())
 	r.BytesUsed, r.BytesFree = v.Holdings.Bytes, headroom.Free
-	r.BytesOffered = r.BytesUsed + r.Trashed*v.Room.Shelf + r.BytesFree
+	r.BytesOffered = r.BytesUsed + r.Trashed*v.Room.Shelf + v.Room.Withheld + r.BytesFree
 	if r.Full {
 		r.FullIn, r.LimitedBy = new(0.0), cmp.Or(headroom.Limit(v.Holdings.With(s.CodeForNewFiles(), slot.Align).Stored), api.LimitRoom)
 		return

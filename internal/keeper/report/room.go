@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -12,10 +14,8 @@ import (
 // reportRoom warns that the trash is taking the room for repairs, about a day of such outages before stores stop.
 // It also warns if the room lies on too few hosts.
 func (s *Service) reportRoom(v *view.View, r *api.SwarmReport) {
-	if room := v.Room; room.Trash > 0 && room.Short+room.Trash > 0 {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("the trash is using up the room for repairs: a host that is away for over %v is replaced, "+
-			"and its old shelves then keep their room for %v. If that goes on, stores stop, and then repairs. Add hosts or space, and keep restarts short",
-			s.Deadline.Grace(), s.Deadline.Day()))
+	if v.Room.Reserve > 0 && v.Room.Trash+v.Room.Withheld > 0 {
+		s.warnOfTrash(v, v.Headroom(s.CurrentSettings()).Spare(), r)
 	}
 	for _, count := range v.Codes {
 		if short := shelvesWithNoSpareHost(v, count); short > 0 {
@@ -23,6 +23,31 @@ func (s *Service) reportRoom(v *view.View, r *api.SwarmReport) {
 				"the other hosts lack room for about %d shelves. Add a large host, or give a small one more space", count.Code.N, short))
 		}
 	}
+}
+
+// warnOfTrash takes the bytes that could still go to the trash before stores stop.
+func (s *Service) warnOfTrash(v *view.View, spare int64, r *api.SwarmReport) {
+	room := v.Room
+	withheld := room.Withheld > max(0, spare)
+	if withheld {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the trash is using up the room for repairs: hosts keep %v of it past its day, since %s",
+			humanize.Bytes(uint64(room.Withheld)), whyWithheld(v)))
+	}
+	if room.Trash > max(0, spare) && (!withheld || room.Trash > room.Withheld) {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the trash is using up the room for repairs: a host that is away for over %v is replaced, "+
+			"and its old shelves then keep their room for %v. If that goes on, stores stop, and then repairs. Add hosts or space, and keep restarts short",
+			s.Deadline.Grace(), s.Deadline.Day()))
+	}
+}
+
+func whyWithheld(v *view.View) string {
+	switch {
+	case 2*v.Room.Unanswered > v.Room.Withheld:
+		return "too few keepers answer when they ask whether it may go. Start the keepers that are down, or remove them"
+	case v.Phase != view.Complete:
+		return "the keepers still wait for hosts, and until then release only the trash of groups that are whole. Bring those hosts back, or add hosts or space"
+	}
+	return "its groups lack slots, and may need it. Add hosts or space"
 }
 
 // shelvesWithNoSpareHost returns how many groups must have all their seats on the n largest hosts, and so could not replace

@@ -10,12 +10,14 @@ import (
 
 func TestTheWarningOfTrashComesBeforeStoresStop(t *testing.T) {
 	for room, warnings := range map[view.Room]int{
-		{Short: -50, Trash: 100}:  1,
-		{Short: -150, Trash: 100}: 0,
-		{Short: 50}:               0,
+		{Short: -50, Trash: 100}:              1,
+		{Short: -150, Trash: 100}:             0,
+		{Short: 50, Trash: 10, Withheld: 100}: 1,
+		{Short: -150, Withheld: 100}:          0,
+		{Short: 50}:                           0,
 	} {
 		var r api.SwarmReport
-		if (&Service{Node: new(node.Node)}).reportRoom(&view.View{Room: room}, &r); len(r.Warnings) != warnings {
+		if (&Service{Node: new(node.Node)}).warnOfTrash(&view.View{Room: room}, -room.Short, &r); len(r.Warnings) != warnings {
 			t.Errorf("%+v: %q", room, r.Warnings)
 		}
 	}

@@ -82,5 +82,6 @@ func (s *Service) Register(server *rpc.Server) {
 	api.ListHosts.Handle(server, s.listHosts)
 	api.StatHost.Handle(server, s.statHost)
 	api.AccountOf.Handle(server, s.account)
+	api.PreviewSet.Handle(server, s.previewSet)
 	api.CheckRevocable.Handle(server, s.checkRevocable)
 }

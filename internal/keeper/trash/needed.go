@@ -13,7 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// needed tells a host which of the shelves in its trash must stay there. While some hosts have yet to be heard, all must,
+// needed tells a host which of the shelves in its trash must stay there. One must if its group is unheard,
 // and so must one that may have the last slots of a file which no group lists.
 func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.ShelfID) ([]api.Need, error) {
 	if len(shelves) > api.InventoryPage {
@@ -56,17 +56,18 @@ type need struct {
 
 func (s *Service) needsOf(ctx context.Context, from rpc.Caller, shelves []group.ShelfID) ([]need, error) {
 	complete, v := s.KnowsAll(ctx), s.View()
+	waiting := !complete && s.OnlyWaitsForHosts(ctx)
 	if v.Session == 0 {
 		return nil, node.ErrNoQuorum
 	}
-	if !complete {
+	if !complete && !waiting {
 		return slices.Repeat([]need{{otherwise: api.Needed}}, len(shelves)), nil
 	}
 	asker, _ := s.Catalog.HostByID(from.ID)
 	needs, lastSlots := make([]need, len(shelves)), s.recovery.MayHaveLastSlots(ctx, asker, shelves)
 	v = s.View() // That may have taken a while.
 	for i, shelf := range shelves {
-		if rec, known := s.Catalog.Group(shelf.Group); !known || lastSlots[i] {
+		if rec, known := s.Catalog.Group(shelf.Group); !known || lastSlots[i] || waiting && !isHeard(v, rec, asker.Num) {
 			needs[i].otherwise = api.Needed
 		} else if s.ContentsOf(rec).Files > 0 {
 			needs[i].otherwise = needOf(v, rec, shelf.Index, asker.Num)
@@ -76,6 +77,15 @@ func (s *Service) needsOf(ctx context.Context, from rpc.Caller, shelves []group.
 		}
 	}
 	return needs, nil
+}
+
+// isHeard reports whether the hosts that the keepers still wait for can change nothing about a group's trash on one host. The group
+// has files and takes no more, and it is whole on hosts that have all shown their shelves since the restart, as that one has.
+// Hosts that are gone for good would otherwise hold all trash for ever, and with it the room to rebuild their shelves.
+func isHeard(v *view.View, rec *group.Record, asker group.HostNum) bool {
+	unheard := func(seat group.Seat) bool { return !v.HasShown(seat.Host) || !v.Host(seat.Host).Reachable() }
+	return rec.Stage == group.Indexed && rec.Contents.Files > 0 && v.HasShown(asker) &&
+		!slices.ContainsFunc(rec.Seats, unheard) && seats.Whole(rec, v.ApparentHolder)
 }
 
 // needOf returns how much a group that has files needs the shelf that a host has for one seat, apart from that seat's holes. If a short group

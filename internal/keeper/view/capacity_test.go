@@ -68,17 +68,17 @@ func TestStoresLeaveRoomForRepairs(t *testing.T) {
 		edit   func(*Host)
 		admits bool
 	}{
-		"over a tenth is free":            {100, free(1100), true},
-		"under a tenth is":                {100, free(900), false},
-		"what is over fits no shelf":      {100, free(1099), false},
-		"one host has more than a storm":  {10, free(1900), false},
+		"over the reserve is free":        {100, free(7100), true},
+		"under the reserve is":            {100, free(6900), false},
+		"what is over fits no shelf":      {100, free(7099), false},
+		"one host has more than a storm":  {10, free(7900), false},
 		"no shelf has anywhere to go":     {4, free(0), true},
 		"hosts claim all that there is":   {100, free(math.MaxInt64), true},
 		"hosts have yet to be heard from": {100, func(h *Host) { h.StatusAt = time.Time{} }, true},
-		"a day's outages would take it":   {100, func(h *Host) { h.Status.Free, h.Status.Trashed = 1100, 5 }, false},
-		"hosts claim endless trash":       {100, func(h *Host) { h.Status.Free, h.Status.Trashed = 3600, 2048 }, true},
+		"a day's outages would take it":   {100, free(1100), false},
+		"hosts claim endless trash":       {100, func(h *Host) { h.Status.Free, h.Status.Trashed = 7100, 2048 }, true},
 		"lost shelves are waiting for it": {100, func(h *Host) {
-			if h.Status.Free = 1100; h.Num <= 2 {
+			if h.Status.Free = 7100; h.Num <= 2 {
 				h.Record.Standing = api.Gone
 			}
 		}, false},
@@ -87,7 +87,7 @@ func TestStoresLeaveRoomForRepairs(t *testing.T) {
 			t.Errorf("%s: %+v admits a file: %v", name, room, !c.admits)
 		}
 	}
-	if v, room := roomOf(100, func(h *Host) { h.Shelves = 15 }); room.KeptOn(v.Host(1)) != 200 {
-		t.Errorf("a host with 15 shelves keeps %d bytes, and not room for two", room.KeptOn(v.Host(1)))
+	if v, room := roomOf(100, func(h *Host) { h.Shelves = 15 }); room.KeptOn(v.Host(1)) != 1050 {
+		t.Errorf("a host with 15 shelves keeps %d bytes, and not seven tenths of them", room.KeptOn(v.Host(1)))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
@@ -25,28 +26,55 @@ type Headroom struct {
 	network   settings.Network
 	holdings  forecast.Holdings
 	room      Room
-	placeable int64 // the bytes of Free that groups of n distinct hosts could fill
+	placeable int64 // the bytes of Free that new groups could fill, with each seat on another host that may have it
 }
 
 // Headroom leaves out the hosts that have yet to answer.
 func (v *View) Headroom(network settings.Network) Headroom {
-	hr := Headroom{network: network, holdings: v.Holdings, room: v.Room, placeable: math.MaxInt64}
-	var frees []int64
+	hr, code := Headroom{network: network, holdings: v.Holdings, room: v.Room}, network.Code
+	var all, invited []int64
+	var onSide [1 + identity.MaxSides][]int64
 	for h := range v.All() {
-		if h.Record.Standing == api.Good && !h.StatusAt.IsZero() {
-			free := h.OwnFree()
-			frees, hr.Free = append(frees, free), hr.Free+free
+		if h.Record.Standing != api.Good || h.StatusAt.IsZero() {
+			continue
+		}
+		room := v.Room.wholeShelves(v.Room.ForStores(h, h.OwnFree()))
+		if hr.Free, all = hr.Free+h.OwnFree(), append(all, room); !h.Guest {
+			invited, onSide[h.Side.Number] = append(invited, room), append(onSide[h.Side.Number], room)
 		}
 	}
-	if n := network.Code.N; len(frees) >= n {
-		// A group can have each of the largest hosts only once, so the rest must hold its other seats.
-		slices.Sort(frees)
-		for largest, rest := 0, hr.Free; largest < n; largest++ {
-			hr.placeable = min(hr.placeable, min(rest/int64(n-largest), mostAdded/int64(n))*int64(n))
-			rest -= frees[len(frees)-1-largest]
-		}
+	each := perSeat(all, code.N)
+	if v.Closed {
+		each = min(each, perSeat(invited, v.InvitedSeats(code)))
 	}
+	for _, side := range identity.EachSide(v.Sides) {
+		each = min(each, perSeat(onSide[side.Number], side.Seats(code)))
+	}
+	hr.placeable = min(each, mostAdded/int64(code.N)) * int64(code.N)
 	return hr
+}
+
+// perSeat returns the bytes that each of some seats could get in all new groups together, from the hosts that may have those seats.
+// With too few hosts it sets no limit: that is no lack of room, and the others may have yet to answer.
+func perSeat(rooms []int64, seats int) int64 {
+	each, rest := int64(math.MaxInt64), int64(0)
+	if len(rooms) < seats {
+		return each
+	}
+	slices.Sort(rooms)
+	for _, room := range rooms {
+		rest += room
+	}
+	for largest := range seats { // A group can have each of the largest hosts only once, so the rest must hold its other seats.
+		each = min(each, rest/int64(seats-largest))
+		rest -= rooms[len(rooms)-1-largest]
+	}
+	return each
+}
+
+// Spare returns how many more bytes could go to the trash before stores stopped for want of room.
+func (hr Headroom) Spare() int64 {
+	return min(-hr.room.Short, int64((1+hr.room.Reserve)*float64(hr.placeable)))
 }
 
 // Limit returns what would keep the swarm from holding so much, or "" if nothing would.

@@ -39,7 +39,7 @@ func TestHeadroomIsWhatAdmissionWouldTakeAndNamesItsLimit(t *testing.T) {
 func TestRoomThatLiesOnFewerThanNHostsIsNotAdmissible(t *testing.T) {
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
 	v, room := roomOf(10, func(h *Host) {
-		if h.Status.Free = 1000; h.Num <= 3 {
+		if h.Status.Free = 8000 + 1850; h.Num <= 3 { // its reserve, and room for 1000 bytes and theirs
 			h.Status.Free = 1e9
 		}
 	})

@@ -54,6 +54,9 @@ type Status struct {
 	Unsummed     bool            `cbor:"76,keyasint,omitempty"` // it keeps leaving tagged slots out of its sums, so its challenges go last
 	NoReply      bool            `cbor:"93,keyasint,omitempty"` // the host has never answered, so there is no age; likewise
 
+	TrashWithheld   int64 `cbor:"110,keyasint,omitempty"` // see [api.PingReply.TrashWithheld]
+	TrashUnanswered bool  `cbor:"111,keyasint,omitempty"`
+
 	// Proved is the steady time through which its shelves have been proved; see
 	// [judge.Host.ProvedThrough]. Every keeper holds on to the latest that it has
 	// heard, so it ages everywhere if the host's own keeper fails.

@@ -49,11 +49,11 @@ func TestGuestsRoomCountsOnlyForTheirOwnShelves(t *testing.T) {
 		guestsShelves           int
 		admits                  bool
 	}{
-		"the invited hosts are nearly full": {900, 1e15, 50, false},
-		"each side has its reserve":         {1200, 1e15, 50, true},
-		"the guests are full":               {1200, 0, 50, false},
-		"but the invited have room for all": {1700, 0, 50, true},
-		"stand-ins wait for the room":       {1700, 1e15, 100, false},
+		"the invited hosts are nearly full": {6900, 1e15, 50, false},
+		"each side has its reserve":         {7200, 1e15, 50, true},
+		"the guests are full":               {7200, 0, 50, false},
+		"but the invited have room for all": {10_700, 0, 50, true},
+		"stand-ins wait for the room":       {10_700, 1e15, 100, false},
 	} {
 		v := closedView(crowd{48, 48, 100, c.invitedFree, link, false}, crowd{48, 48, c.guestsShelves, c.guestsFree, link, false})
 		if v.Room.Admits(2400) != c.admits {
@@ -88,10 +88,10 @@ func TestEachSideNeedsRoomForItsOwnSeatsAndTheirRepair(t *testing.T) {
 		free    int64
 		admits  bool
 	}{
-		"it has its third and its reserve": {50, 1000, true},
-		"it is nearly full":                {50, 400, false},
-		"it has yet to take its seats":     {0, 3000, false},
-		"and has room for them":            {0, 4000, true},
+		"it has its third and its reserve": {50, 4000, true},
+		"it is nearly full":                {50, 3400, false},
+		"it has yet to take its seats":     {0, 5000, false},
+		"and has room for them":            {0, 6000, true},
 	} {
 		v := sidedView(crowd{48, 48, 100, 1e9, link, false}, crowd{48, 48, c.shelves, c.free, link, false})
 		if v.Room.Admits(2400) != c.admits || !c.admits && v.Room.Where() != " on side B" {

@@ -49,8 +49,9 @@ func (v *View) keepRoomOnSides(r *Room, codes catalog.Codes) {
 	for _, side := range identity.EachSide(v.Sides) {
 		share, sum := sideShare(codes, side), sums[side.Number]
 		own := max(0, share*float64(v.Holdings.Bytes)-float64(sum.unheard))
-		short := (max(0, own-float64(sum.held)) + r.Reserve*own - float64(sum.free)) / share
-		if share > 0 && short > float64(r.Short) {
+		needed := max(0, own-float64(sum.held)) + r.Reserve*own
+		r.needed[side.Number] = needed / float64(max(1, sum.free))
+		if short := (needed - float64(sum.free)) / share; share > 0 && short > float64(r.Short) {
 			r.Short, r.ShortSide = int64(short), side
 		}
 	}

@@ -31,7 +31,7 @@ func TestASwarmThatIsFullCanStillReplaceAHost(t *testing.T) {
 		s := rig.NewSwarm(t)
 		s.LimitSpace(14<<20, s.Hosts...)
 		s.Fill()
-		if files := s.AnyStatus().Files; files < 7 { // of the 14 that would fit
+		if files := s.AnyStatus().Files; files < 5 { // of the 7 that would leave the reserve, at best
 			t.Errorf("the swarm took only %d files", files)
 		}
 		s.Hosts[0].Stop()
@@ -128,26 +128,38 @@ func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
 	})
 }
 
+// lossAfterOutages fills a swarm, has its hosts away in turn for over a grace, and then takes another for good.
 // The swarm is full before its first outage, so to refuse stores sooner is no help.
-func TestOutagesOfOverAGraceLeaveRoomForRepairs(t *testing.T) {
+func lossAfterOutages(t *testing.T, outages int) error {
+	s := rig.NewSwarm(t)
+	s.LimitSpace(14<<20, s.Hosts...)
+	s.Fill()
+	for i := range outages {
+		h := s.Hosts[1+i%(len(s.Hosts)-1)]
+		h.Stop()
+		time.Sleep(2 * s.Deadline.Grace())
+		s.Start(h)
+		time.Sleep(s.Deadline.Grace())
+	}
+	s.Hosts[0].Stop()
+	time.Sleep(time.Duration(s.Deadline))
+	if s.AnyStatus().SlotsLost > 0 {
+		return errors.New("slots are lost a deadline after a host has left")
+	}
+	return nil
+}
+
+// B490. Those outages leave more trash than a day of homes' does.
+func TestAFullSwarmHasRoomForOutagesAndThenALoss(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := rig.NewSwarm(t)
-		s.LimitSpace(14<<20, s.Hosts...)
-		s.Fill()
-		for _, h := range s.Hosts[1:] {
-			h.Stop()
-			time.Sleep(2 * s.Deadline.Grace())
-			s.Start(h)
-			time.Sleep(s.Deadline.Grace())
+		if err := lossAfterOutages(t, 3); err != nil {
+			t.Error(err)
 		}
-		s.Hosts[0].Stop()
-		time.Sleep(time.Duration(s.Deadline))
-		var err error
-		if s.AnyStatus().SlotsLost > 0 {
-			err = errors.New("slots are lost a deadline after a host has left")
-		}
-		knownbug.Shows(t, "B490", err)
 	})
+}
+
+func TestOutagesOfOverAGraceLeaveRoomForRepairs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B490", lossAfterOutages(t, 12)) })
 }
 
 // B490: a host that is away for over a grace is replaced, and its own shelves then keep their room in the trash for a day.
@@ -155,7 +167,7 @@ func TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired(t *testing.T)
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
 		s.AddHosts(5)
-		s.LimitSpace(13<<20, s.Hosts...)
+		s.LimitSpace(19<<20, s.Hosts...)
 		for range 12 {
 			s.Put(rig.OwnGroup)
 		}
@@ -313,7 +325,7 @@ func TestHostsThatShareADiskLeaveRoomForRepairs(t *testing.T) {
 			t.Errorf("status counts %d free bytes on a disk of %d", free, shared.Capacity)
 		}
 		s.Fill()
-		if used := s.AnyStatus().BytesUsed; used < shared.Capacity/2 {
+		if used := s.AnyStatus().BytesUsed; used < shared.Capacity/3 {
 			t.Errorf("the swarm took only %d bytes", used)
 		}
 		s.Hosts[0].Stop()

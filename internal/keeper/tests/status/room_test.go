@@ -18,7 +18,7 @@ func TestStatusSaysWhenTheSwarmWillBeFull(t *testing.T) {
 		if fullIn := s.AnyStatus().FullIn; fullIn != nil {
 			t.Errorf("an empty swarm is full in %v s", *fullIn)
 		}
-		s.LimitSpace(20<<20, s.Hosts...)
+		s.LimitSpace(32<<20, s.Hosts...)
 		began, due := time.Now(), time.Time{}
 		for files := 1; ; files++ {
 			ctx, cancel := context.WithTimeout(t.Context(), s.Deadline.Grace())
@@ -38,7 +38,7 @@ func TestStatusSaysWhenTheSwarmWillBeFull(t *testing.T) {
 func TestStatusSaysHowMuchMoreTheSwarmWouldTake(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
-		s.LimitSpace(20<<20, s.Hosts...)
+		s.LimitSpace(32<<20, s.Hosts...)
 		var said api.SwarmReport
 		for files := 1; ; files++ {
 			ctx, cancel := context.WithTimeout(t.Context(), s.Deadline.Grace())
@@ -54,7 +54,7 @@ func TestStatusSaysHowMuchMoreTheSwarmWouldTake(t *testing.T) {
 			t.Errorf("it took %d more bytes, and status had said %d, limited by %q", took, said.BytesAdmissible, said.LimitedBy)
 		}
 		// A host keeps some of its space from slots, for lists and labels.
-		if offered := int64(len(s.Hosts)) * 20 << 20; full.BytesOffered > offered || full.BytesOffered < offered*4/5 || full.BytesFree >= said.BytesFree {
+		if offered := int64(len(s.Hosts)) * 32 << 20; full.BytesOffered > offered || full.BytesOffered < offered*4/5 || full.BytesFree >= said.BytesFree {
 			t.Errorf("of %d bytes, status says that %d are offered; %d were free, and then %d", offered, full.BytesOffered, said.BytesFree, full.BytesFree)
 		}
 	})
