@@ -1,6 +1,6 @@
-# B5031: a temporary file that is larger than the whole allowance is told to wait
+# B5031: false words on temporary files
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 Two models, one that tested terms and one that worked as a chain's operator, found several untrue answers about temporary files. None lost data.
@@ -13,9 +13,7 @@ Two models, one that tested terms and one that worked as a chain's operator, fou
 | The dashboard called a temporary copy safe | It ignored the term | It says that the copy is temporary, and when it ends |
 | `get` of an ended ID said that it was never acknowledged | The message was older than terms | It adds "for good, and no term of it is running" |
 | `rm` said that an ended file stays readable, and counts against the quota | Likewise | It says what holds for a temporary file |
-
-## What is left
-A file that is larger than its operator's whole allowance is told to wait for a day, though it can never be stored.
+| A file that is larger than the whole allowance was told to wait for a day | One message served both cases | It is told to ask the admin |
 
 ## Tests
 `keeper/tests/terms/words_test.go`, and `TestATemporaryCopyIsNotCalledSafe`.

@@ -39,7 +39,10 @@ func (s *Service) beginDay(ctx context.Context, from rpc.Caller, req api.OfferRe
 
 // checkAllowance refuses temporary files that would take their operator past its allowance.
 func (s *Service) checkAllowance(from rpc.Caller, cost, following int64) error {
-	if a := s.Catalog.AllowanceOf(from.ID, from.Grant.Quota); a.PerDay > 0 && max(following, 0) > a.PerDay-a.Today-cost {
+	if a := s.Catalog.AllowanceOf(from.ID, from.Grant.Quota); a.PerDay > 0 && max(following, 0) > a.PerDay-cost {
+		return rpc.Errorf(rpc.Denied, "over the allowance for temporary files: this store needs %d bytes, and a whole day's are %d; ask the network's admin for more",
+			cost+max(following, 0), a.PerDay)
+	} else if a.PerDay > 0 && max(following, 0) > a.PerDay-a.Today-cost {
 		return rpc.Errorf(rpc.Denied, "over the allowance for temporary files: %d of the day's %d bytes are used, and this store needs %d more; "+
 			"wait for a day at most, or ask the network's admin for more", a.Today, a.PerDay, cost+max(following, 0))
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -68,12 +67,9 @@ func TestAFileThatIsLargerThanTheAllowanceIsNotToldToWait(t *testing.T) {
 		s := newExpiring(t)
 		s.Client = s.ClientOf(s.Network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 300_000}))
 		_, err := s.tryFor(rig.Random(100_000), s.term)
-		if client.CodeOf(err) != client.Denied {
-			t.Fatalf("the store got %v", err)
-		} else if !strings.Contains(err.Error(), "wait for a day") {
-			err = nil
+		if client.CodeOf(err) != client.Denied || strings.Contains(err.Error(), "wait") {
+			t.Errorf("the store got %v", err)
 		}
-		knownbug.Shows(t, "B5031", err)
 	})
 }
 
