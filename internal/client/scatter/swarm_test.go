@@ -21,8 +21,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim"
-	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
 const (

@@ -396,7 +396,7 @@ func TestTemporaryFilesHaveAnAllowanceAndLeaveTheQuota(t *testing.T) {
 
 func TestTemporaryFilesLeaveRoomForPermanentOnesAndGiveTheirOwnBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newExpiringWith(t, slices.Repeat([]int64{24 << 20}, 7)...)
+		s := newExpiringWith(t, slices.Repeat([]int64{35 << 20}, 7)...)
 		temporary := s.fill(s.term)
 		permanent := s.fill(settings.Permanent)
 		if len(permanent) == 0 || 6*len(permanent) < len(temporary) || len(temporary) < 2*len(permanent) {
