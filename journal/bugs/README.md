@@ -27,7 +27,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **partly fixed** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
-| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files | **limit** |
+| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files | **partly fixed** |
 | [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
@@ -62,7 +62,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
-| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` | **limit** |
+| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` | **partly fixed** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
@@ -80,8 +80,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
 | [B171](b171-late-answers-put-off-challenges.md) | a host that is slow to answer, or feigns it, is checked late, so its losses are found late | **partly fixed** |
-| [B172](b172-a-host-serves-only-keepers.md) | `stat` counts the slots of a host that serves the keepers and no readers, if other hosts vouch for it | **partly fixed** |
-| [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hid the age of a loss, so `status` did not warn | fixed |
+| [B172](b172-a-host-serves-only-keepers.md) | `stat` can count the slots of a host that serves the keepers and no readers, if other hosts vouch for it | **partly fixed** |
+| [B175](b175-a-wrong-clock-hides-an-old-loss.md) | if the keepers' clocks are put back while all are down, `status` gives a loss too small an age, though it warns | **partly fixed** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
 | [B186](b186-a-refused-shelf-held-up-another.md) | a shelf that the free hosts kept refusing held up the repair of another | fixed |
@@ -111,7 +111,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B240](b240-a-broken-path-counts-as-downtime.md) | a path that kept breaking between a keeper and a host cost the host its seats | fixed |
 | [B241](b241-outages-count-as-failed-reads.md) | a host whose link was up for half the time was dismissed for failing its readers | fixed |
 | [B242](b242-a-host-changes-keepers-only-once.md) | a host was passed to another keeper only once in its life | fixed |
-| [B250](b250-revoked-while-hosts-were-away.md) | in an open network, files that only a revoked keeper signed for are not repaired | **partly fixed** |
+| [B250](b250-revoked-while-hosts-were-away.md) | in an open network, files that only a revoked keeper signed for are not repaired, so they are lost as their hosts leave | **partly fixed** |
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
 | [B252](b252-readable-file-struck-out.md) | `purge --absent` struck out a file that was being read from revoked hosts | fixed |
 | [B253](b253-vacant-seats-counted-as-empty.md) | after a lost catalog, `purge --absent` struck out files whose hosts were only off | fixed |
@@ -206,7 +206,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B471](b471-unsealed-trash-under-a-revoked-label.md) | files in unsealed trash under a revoked label were denied after a restore | fixed |
 | [B472](b472-seat-moved-before-the-first-inventory.md) | unsealed trash was not brought back if repair moved its seat first | fixed |
 | [B480](b480-a-few-hosts-kept-fit-keepers-resting.md) | a few hosts kept fit keepers resting, so one with a full disk kept its work | fixed |
-| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | many outages of over five minutes fill the hosts' trash, and leave no room for repairs for a day | **open** |
+| [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | many outages of over five minutes fill the hosts' trash, and leave no room for repairs for a day | **partly fixed** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
 | [B510](b510-a-lone-member-deleted-what-it-could-not-read.md) | a lone member deleted a catalog that it could not read for a minute | fixed |
 | [B511](b511-the-runbook-waited-for-ever.md) | the runbook's wait after a lost catalog never ended while a tenth of the seats were away | fixed |
@@ -705,11 +705,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3140](b3140-a-relayed-store-starts-slowly-on-a-slow-uplink.md) | on an uplink of 1 Mbit/s a relayed store loses about a minute at its start | **partly fixed** |
 | [B3141](b3141-relayed-stores-miss-their-promised-speed.md) | with Ethernet's packets a relayed store was slower than promised, and 1 Gbit/s gained nothing | **partly fixed** |
 | [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a large loss can be repaired late | **open** |
-| [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 upload that is tried again is dated from the retry, so a sync can miss a rewrite | fixed |
+| [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 sync can miss a file that is rewritten just as its upload begins | **limit** |
 | [B3251](b3251-calls-hung-behind-a-link-that-drops-large-packets.md) | behind a link that drops large packets, calls hung for over twelve minutes and then blamed hosts | fixed |
-| [B3260](b3260-an-unmarked-retry-was-dated-late.md) | Debian's aws-cli does not mark its retries, so its sync still missed a rewrite | fixed |
+| [B3260](b3260-an-unmarked-retry-was-dated-late.md) | with an old aws-cli, a sync can keep the old bytes of a file that is rewritten while its upload is retried | **partly fixed** |
 | [B3261](b3261-names-of-refuses-a-granted-operators-name.md) | `--names-of` did not take the name of an operator that made its own key | fixed |
-| [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | after a time with no keeper and a clock that was put back, `proved_after` was too late | fixed |
+| [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | if the keepers' clocks are put back while all are down, `stat` can say `held` of slots that have long had no proof | **partly fixed** |
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
 | [B3281](b3281-host-leave-waited-for-a-successor-out-of-reach.md) | `host leave` waited in silence for a successor that it could not call | fixed |
 | [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | after a lost catalog, a host that lacks some slots can be replaced before it is told to rebuild them | **open** |
@@ -753,7 +753,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3976](b3976-a-forger-keeps-its-hole-in-a-falsely-acknowledged-file.md) | a liar whose ban waits keeps its slot of a file that a stolen key acknowledged, so that slot is not repaired | **open** |
 | [B3977](b3977-invited-liars-are-asked-before-an-honest-guest.md) | invited hosts that have failed a rebuild are asked again before other hosts, so a repair can be late | **open** |
 | [B3978](b3978-liars-whose-bans-wait-keep-seats-moving.md) | liars whose bans wait for the admin can keep shelves moving without end | **open** |
-| [B3979](b3979-the-warning-of-a-late-loss-lapsed-at-the-verdict.md) | the warning of a late repair can lapse as the lost host is declared gone | **open** |
+| [B3979](b3979-the-warning-of-a-late-loss-lapsed-at-the-verdict.md) | the warning of a late repair lapsed as the lost host was declared gone | fixed |
 | [B3980](b3980-the-judge-dates-a-restart-by-its-end.md) | the drill's judge blames a host that was down for over an hour for keeping a vanished client's slot | **open** |
 | [B3981](b3981-the-judge-takes-a-silent-stray-for-the-holder.md) | the drill's judge takes a silent host with a stray shelf for a seat's holder | **open** |
 | [B3982](b3982-a-thiefs-order-that-half-failed-is-not-recorded.md) | the drill does not record a thief's order that a host carried out, but answered with an error | **open** |
@@ -766,23 +766,41 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5001](b5001-the-admin-took-a-restarting-keeper-for-none.md) | the admin's commands took a restarting keeper for none | fixed |
 | [B5003](b5003-apt-never-upgraded-the-package.md) | `apt install` of a later package left the old programs, and exited 0 | fixed |
 | [B5010](b5010-seats-with-no-host-stopped-all-repair.md) | seats that no host could take stopped all repair behind them, and files were lost | fixed |
+| [B5011](b5011-old-trash-stopped-repair.md) | repair stopped when its room was old trash, and a keeper was down or had restarted | fixed |
 | [B5012](b5012-a-starvers-seats-are-late-among-homes.md) | while hosts often reboot and sleep, one that starves its readers can be replaced late | **open** |
 | [B5013](b5013-a-crowd-of-readers-costs-seats.md) | a crowd of readers on slow links can have honest hosts replaced and suspended | **open** |
+| [B5014](b5014-status-and-previews-disagreed-with-admission.md) | `bytes_admissible` and the admin's previews disagreed with admission | fixed |
 | [B5015](b5015-left-over-shelves-wait-for-good.md) | with sides, `host leave` can wait for good after `untrash`, or on a side with few hosts, and `status` does not warn | **open** |
 | [B5016](b5016-a-handover-in-a-group-that-lacks-seats.md) | a host that returns can be told to trash its old shelf while that file has no slots to spare | **open** |
 | [B5020](b5020-an-ended-object-was-still-listed.md) | an ended object was still listed, so `rclone move` deleted the only copy | fixed |
+| [B5021](b5021-a-permanent-path-gained-a-term.md) | a permanent path was given a term, and expired | fixed |
+| [B5022](b5022-the-guard-passed-keys-that-it-lists.md) | the guard published keys that its guide lists | fixed |
+| [B5023](b5023-exclude-stored-nothing-or-everything.md) | `--exclude` stored nothing, or left nothing out, with exit 0 | fixed |
 | [B5024](b5024-a-date-ended-a-file-whose-hosts-were-away.md) | after a restore, a keeper's date alone ended a file whose hosts were away | fixed |
+| [B5025](b5025-a-mirror-removed-what-it-did-not-know-to-be-gone.md) | a mirror removed files that it did not know to be gone, or was no state of its folder | fixed |
+| [B5026](b5026-a-restore-mixed-two-states.md) | a restore mixed two versions, or two folders, with exit 0 | fixed |
+| [B5027](b5027-a-mend-brought-back-removed-files.md) | `name mend --from` brought back files that were removed later | fixed |
+| [B5028](b5028-a-date-passed-a-condition-without-evidence.md) | a date gave a false 304, and passed `If-Unmodified-Since`, after a mirror or a resume | fixed |
+| [B5029](b5029-a-dry-run-was-not-the-plan.md) | `--dry-run` said "would keep" of a file that `--remove` deleted | fixed |
+| [B5030](b5030-racing-conditional-deletes-all-won.md) | racing conditional deletes all won | fixed |
+| [B5031](b5031-false-words-on-temporary-files.md) | false words on temporary files | fixed |
 | [B5043](b5043-refused-temporary-stores-starved-permanent-ones.md) | refused temporary stores starved the permanent ones of the same client | fixed |
 | [B5044](b5044-a-silent-host-delays-names-with-no-keeper.md) | with no keeper, one silent host makes `ls` of a name take over a minute, or time out | **open** |
 | [B5045](b5045-a-full-gap-stops-all-writes.md) | once too much has been written into a lost part of a name's listing, the whole name takes no more writes | **open** |
 | [B5047](b5047-quota-that-is-spent-for-nothing.md) | a mirror that keeps failing is charged at each run, and deletions one by one beyond the quota end after about 1,500 paths | **partly fixed** |
 | [B5048](b5048-callers-of-one-go-client.md) | in Go, a call could take another caller's failure, outlast its context, or conflict with its own base | fixed |
-| [B5049](b5049-a-removal-beside-a-busy-writer.md) | beside a busy writer, `rm` or a mirror in a very large name takes minutes, and stalls that writer | **open** |
+| [B5049](b5049-a-removal-beside-a-busy-writer.md) | beside a busy writer, `rm` or a mirror in a very large name took minutes, and stalled that writer | fixed |
 | [B5050](b5050-an-old-host-and-a-returning-disk.md) | after all keepers restart, `status` no longer warns of a host whose program is too old | **partly fixed** |
 | [B5051](b5051-no-relays-among-nearby-hosts.md) | among nearby hosts of a private network, `put` sends nearly four times the file, however slow its uplink | **open** |
 | [B5060](b5060-a-full-server-walked-its-callers.md) | a full server walked every caller's address for each new connection | fixed |
 | [B5061](b5061-the-model-hides-uneven-seats.md) | `drill model` makes repair among home machines look about twice as quick as it would be | **open** |
 | [B5062](b5062-linux-cut-prefetches-short.md) | Linux cut each prefetch short on a disk with a low limit | fixed |
+| [B5120](b5120-a-move-onto-itself-deleted-the-object.md) | `aws s3 mv` onto the same folder deleted all of it | fixed |
+| [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) | `rclone move --checksum` into a bucket with no term can leave only a temporary copy | **partly fixed** |
+| [B5122](b5122-one-listing-took-a-front-past-its-memory.md) | one listing of large objects took a front past its memory | fixed |
+| [B5123](b5123-a-put-with-no-length-emptied-the-key.md) | a PUT with no length emptied the key | fixed |
+| [B5124](b5124-ended-files-raised-the-alert-for-unreadable-ones.md) | after a lost catalog, files that had ended raised the alert for unreadable ones | fixed |
+| [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move --checksum` deletes the last copy of an object that the network has lost | **partly fixed** |
 | [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file can pass the keepers' checks as a permanent one | **open** |
 | [B5200](b5200-a-large-host-could-not-show-its-shelves.md) | a host with over about 1,940 shelves could not bring a lost catalog back | fixed |
 | [B5201](b5201-lost-shelves-were-a-storm-for-good.md) | shelves that nobody could rebuild made a storm for good, so nothing was tagged or relayed again | fixed |
