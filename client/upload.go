@@ -53,7 +53,9 @@ func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Co
 
 // UploadOpened is [Client.Upload] for a file that the caller has just opened, and will close. It needs no temporary file.
 func (c *Client) UploadOpened(ctx context.Context, f *os.File, opts ...PutOption) (content Content, err error) {
-	opts = append([]PutOption{WithFileName(upload.NameOnDisk(f.Name()))}, opts...)
+	if putOptionsOf(opts).FileName == "" {
+		opts = append([]PutOption{WithFileName(upload.NameOnDisk(f.Name()))}, opts...)
+	}
 	before, err := f.Stat()
 	switch {
 	case err != nil:

@@ -23,8 +23,8 @@ The folders are walked again before the commit, and names, sizes, times and inod
 | **In each row's metadata** | Chosen. It changes no format, and the S3 front does not show it |
 
 ## What it costs
-- About 25 bytes a row. The first mirror of an existing folder writes each row again, and so does one after a change of mounts. No file is sent again.
-- A second walk. A mirror of a folder that is in use now fails unless what changes is excluded.
+- About 25 bytes a row. The first mirror of an existing folder writes each row again, and so does one after a change of mounts. No file is sent again. For 50,000 small files that was charged 10 MB.
+- A second walk. Those files, unchanged, took 3.5 to 4.4 s in three runs on three busy cores, and 3.3 to 3.7 s before. A mirror of a folder that is in use now fails unless what changes is excluded.
 - A folder that is no longer a mount point on purpose needs an `rm` of the files that have gone with that.
 
 P582 was: "`put --mirror` changes nothing if a folder in the source has been empty since before its files were stored." It is now: "`put --mirror` changes nothing if a missing file was, at the last mirror, under a mount point in the source that is none now, or was in a folder that is empty and no mirror has seen it."

@@ -17,6 +17,7 @@ import (
 	clientupload "github.com/ferrowood/holdfast/internal/client/upload"
 	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/secrets"
 )
 
 // Stdin is the path that stands for standard input.
@@ -74,7 +75,8 @@ type upload struct {
 	info  fs.FileInfo
 	err   error // that makes it pointless to try
 	tally *tally
-	mount string // see [mountNote]; only a mirror has one
+	in    *walked // nil unless a walk found it
+	mount string  // see [mountNote]; only a mirror has one
 
 	origin    origin
 	contested bool  // another file of the run has the same name
@@ -231,6 +233,8 @@ func (s *Store) fileNameOf(u upload) string {
 		return s.publisher.keyOf(u)
 	} else if u.path == Stdin {
 		return ""
+	} else if u.in != nil { // A walk follows no link below its top.
+		return secrets.MoreTelling(u.in.typed+"/"+u.name, u.in.resolved+"/"+u.name)
 	}
 	return clientupload.NameOnDisk(u.path)
 }

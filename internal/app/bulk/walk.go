@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 
+	clientupload "github.com/ferrowood/holdfast/internal/client/upload"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -24,6 +25,8 @@ type walked struct {
 	path, tag string
 	info      fs.FileInfo
 	skipped   []string // the names of which [Store.Skipped] was told
+
+	typed, resolved string // see [clientupload.PathsOnDisk]
 
 	reaching []reachingGlob
 	excluded bool // something in it is
@@ -46,7 +49,7 @@ func (s *Store) uploadOf(e *entry) (u upload) {
 		}
 	}
 	if u.contested = e.contested; e.in != nil {
-		u.top, u.named, u.origin.Folder = e.in.path, e.in.info, e.in.tag
+		u.in, u.top, u.named, u.origin.Folder = e.in, e.in.path, e.in.info, e.in.tag
 		if s.mirrors {
 			u.mount = e.in.mountOf(e.name)
 		}
@@ -114,7 +117,7 @@ func (s *Store) expand(ctx context.Context, path string, isAlone bool) []*entry 
 
 func (s *Store) newWalked(path string, info fs.FileInfo) *walked {
 	w := &walked{path: path, tag: folderTag(path), info: info, reaching: s.Exclude.writtenFromAbove(path)}
-	if s.mirrors {
+	if w.typed, w.resolved = clientupload.PathsOnDisk(path); s.mirrors {
 		w.empty, w.mounts, w.states = map[string]bool{}, map[string]uint64{}, map[string]uint64{}
 	}
 	return w

@@ -56,7 +56,10 @@ func (o Options) naming(r any) Options {
 }
 
 // NameOnDisk returns the [Options.FileName] of a file, which is the same however its path is written. Some keys are known by their folder.
-func NameOnDisk(path string) string {
+func NameOnDisk(path string) string { return secrets.MoreTelling(PathsOnDisk(path)) }
+
+// PathsOnDisk returns a whole path before and after its links are followed, with slashes.
+func PathsOnDisk(path string) (typed, resolved string) {
 	typed, err := filepath.Abs(path)
 	if err != nil {
 		typed = path
@@ -65,8 +68,8 @@ func NameOnDisk(path string) string {
 	if folder, err := os.Getwd(); err == nil && !filepath.IsAbs(path) {
 		path = folder + string(filepath.Separator) + path
 	}
-	resolved, _ := filepath.EvalSymlinks(path) // A pipe of a shell's has no such path.
-	return secrets.MoreTelling(filepath.ToSlash(typed), filepath.ToSlash(resolved))
+	resolved, _ = filepath.EvalSymlinks(path) // A pipe of a shell's has no such path.
+	return filepath.ToSlash(typed), filepath.ToSlash(resolved)
 }
 
 // searchFile goes through all of a file before any of it is stored, so a refusal costs no quota.
