@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,5 +52,28 @@ func TestAMirrorTellsAnUnmountedDiskFromADrainedFolder(t *testing.T) {
 	check(t, os.Rename(filepath.Join(dir, "node/head"), filepath.Join(dir, "node/other")))
 	for _, unset := range []string{"n/", "n/2027/"} {
 		d.prints(usage, "^$", "put", "--name", unset, "--mirror", filepath.Join(dir, "node"))
+	}
+}
+
+func TestARestoreNeedsNoMoreRightsThanItsFilesDo(t *testing.T) {
+	t.Parallel()
+	if needTools(t, "setpriv"); os.Getuid() != 0 {
+		skip.Because(t, "only root can give folders to other users")
+	}
+	d := startDev(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4, Deadline: time.Minute})
+	for _, night := range []string{"1.log", "2.log"} {
+		d.named(done, "put", "--name", "n/db", "--mirror", fileTree{night: night}.write(t))
+	}
+	const other = 65534
+	above, shared := fileTree{"db/own": ""}.write(t), fileTree{".holdfast-restored": "[]"}.write(t)
+	check(t, errors.Join(os.Chown(above, other, other), os.Chmod(above, 0o755), os.Chown(shared, other, other), os.Chmod(shared, 0o777|os.ModeSticky),
+		os.Chown(filepath.Join(shared, ".holdfast-restored"), other, other)))
+	for _, into := range []string{above, shared} {
+		for version, status := range []int{done, failed} { // Without its capabilities, root is a user like any other.
+			get := exec.CommandContext(t.Context(), "setpriv", "--bounding-set=-all", "--inh-caps=-all", holdfast, "get", "--config", d.Config, "--name", fmt.Sprint("n@", version+1), "--into", into)
+			if out, _ := get.CombinedOutput(); get.ProcessState.ExitCode() != status || strings.Contains(string(out), "left over  db/1.log") != (status == failed) {
+				t.Errorf("version %d: %v: %s", version+1, get.ProcessState, out)
+			}
+		}
 	}
 }

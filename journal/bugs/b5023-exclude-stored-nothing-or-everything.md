@@ -13,6 +13,7 @@ Patterns match only below the source, and other tools' syntax is refused. An arg
 
 That alone would have published what `--exclude node/config node` or an absolute pattern had left out until now. So a path that a pattern would match only with the folders above the source fails with exit 2, and the error gives the pattern to write.
 A folder's own name counts as the argument, since `put --exclude config/ node/*` must not store `node/config`. But `--exclude '.*' ~/.bitcoin` stores the folder: a wildcard cannot be meant for the only argument.
+A model that tested the first fix had files published by lists with commas, semicolons or line breaks, by `.*\.pass`, by `[z-a]`, and by `config/**` beside several arguments. Those are refused too.
 
 ## What it costs
 A job whose folder at times has only excluded files now exits 2 then.

@@ -19,9 +19,12 @@ All keys must lose the same folders to `--strip`, which is checked first too.
 | **An extended attribute of the folder** | Chosen. It moves with the folder, whichever config or container restores |
 | Beside the config | No: that may be read-only, or gone with its container |
 
+A model that tested the first fix still mixed two versions, by restoring one whole and the other into its subfolder, or through a linked subfolder. So the records of the folders above count too, and those of the folders that the restore writes into.
+That fix had also refused a user who owned only a subfolder, or shared a folder such as `/tmp`. The record now goes into those subfolders, or into a file of that user's own.
+
 ## What it costs
-A restore over another version walks the folder. One with `--strip`, and a prefix that does not spell out those folders, lists the name twice.
-A folder that was filled in another way, or by an earlier release, has no record, so all of its files count as the user's own.
+A restore walks the folders that it writes into, and over another version all of them. One with `--strip`, and a prefix that does not spell out those folders, lists the name twice.
+A folder that was filled in another way, by an earlier release, or by moving a restored subfolder into it, has no record, so all of its files count as the user's own.
 
 ## Tests
-`mixed_states_test.go` in `internal/keeper/tests/names`. Two tests that had `--strip` merge folders, and wanted only the clashing files to fail, now want the refusal.
+`mixed_states_test.go` in `internal/keeper/tests/names`, and `TestARestoreNeedsNoMoreRightsThanItsFilesDo` in `e2e`. Two tests that had `--strip` merge folders, and wanted only the clashing files to fail, now want the refusal.

@@ -27,13 +27,13 @@ type glob struct {
 
 var (
 	// quoted matches what stands for one character, and so can be no syntax of another tool's.
-	quoted = regexp.MustCompile(`\\[^\pL\pN]|\[(\\.|[^\]\[])+\]`)
+	quoted = regexp.MustCompile(`\\[^\pL\pN.]|\[(\\.|[^\]\[])+\]`)
 	// foreignSyntax has what shells, rsync, rclone and git take for syntax, and [path.Match] for plain text.
 	foreignSyntax = []struct {
 		*regexp.Regexp
 		advice string
 	}{
-		{regexp.MustCompile(`[{}|]|[@!+*?]\(|[, ]\*`), "give each alternative an --exclude of its own"},
+		{regexp.MustCompile(`[{}|,;\r\n]|[@!+*?]\(| \*`), "give each alternative an --exclude of its own"},
 		{regexp.MustCompile(`\[`), "write a class as a range, such as [0-9]"},
 		{regexp.MustCompile(`(^|/)\.\.(/|$)|^~/`), "give the path below the folder that you store"},
 		{regexp.MustCompile(`[^/]\*\*|\*\*[^/]`), "** must be a whole name, as in 'data/**/*.key'"},
@@ -61,12 +61,21 @@ func ParseGlobs(patterns []string) (Globs, error) {
 			return one
 		})
 		g := glob{pattern, namesIn(slashed), strings.HasPrefix(slashed, "/"), strings.HasSuffix(slashed, "/")}
-		if len(g.names) == 0 || slices.ContainsFunc(g.names, func(name string) bool { _, err := path.Match(name, ""); return err != nil }) {
+		if len(g.names) == 0 || hasEmptyRange(slashed) || slices.ContainsFunc(g.names, func(name string) bool { _, err := path.Match(name, ""); return err != nil }) {
 			return nil, rpc.Errorf(rpc.Usage, "--exclude %q is not a pattern such as '*.key' or 'config/'", pattern)
 		}
 		globs = append(globs, g)
 	}
 	return globs, nil
+}
+
+var classRange = regexp.MustCompile(`([^\[^])-([^\]])`)
+
+// hasEmptyRange reports whether a pattern has a class such as [z-a].
+func hasEmptyRange(pattern string) bool {
+	return slices.ContainsFunc(quoted.FindAllString(pattern, -1), func(class string) bool {
+		return slices.ContainsFunc(classRange.FindAllStringSubmatch(class, -1), func(ends []string) bool { return ends[1] > ends[2] })
+	})
 }
 
 func namesIn(path string) []string {
@@ -95,14 +104,14 @@ func (g glob) above(source string) []string {
 	return namesIn(source)
 }
 
-// checkSource refuses an argument that a pattern names, as when a shell has expanded "node/*". But "cache/**" does not name each
-// folder that lies in some "cache", and ".*" cannot be meant for "~/.bitcoin" if that is all there is to store.
+// checkSource refuses an argument that a pattern names, as when a shell has expanded "node/*". But a wildcard cannot be meant for
+// a folder that is all there is to store, as "cache/**" for "/var/cache/node", or ".*" for "~/.bitcoin".
 func (globs Globs) checkSource(source string, isFolder, isAlone bool) error {
 	for _, g := range globs {
 		names := g.above(source)
 		if isFolder && (len(names) == 0 || filepath.Base(source) == "." || isAlone && len(g.names) == 1 && strings.ContainsAny(g.names[0], "*?[")) {
 			continue
-		} else if isFolder && len(g.names) > 1 && strings.Trim(g.names[len(g.names)-1], "*") == "" {
+		} else if isFolder && isAlone && len(g.names) > 1 && strings.Trim(g.names[len(g.names)-1], "*") == "" {
 			g.names = g.names[:len(g.names)-1]
 		}
 		if g.match(names, isFolder) || !isFolder && g.match(namesIn(source), false) {

@@ -39,7 +39,8 @@ func TestExcludedFilesAreNeitherStoredNorRemoved(t *testing.T) {
 
 func TestAPatternThatIsNotUnderstoodIsRefused(t *testing.T) {
 	for _, pattern := range []string{"", "/", "a/[b", "*.{pass,token}", "[[:digit:]]*.log", "../node/notes", "~/keys", "data/**.key", "!keep", "- *.key", "*.key,*.pem",
-		"*.key *.pem", "@(a|b)", `.*\.key$`, `config\keys`, "*.key ", "'*.key'"} {
+		"*.key *.pem", "@(a|b)", `.*\.key$`, `config\keys`, "*.key ", "'*.key'",
+		"*.key\n*.pem", "*.key;*.pem", "a.key,b.key", `.*\.key`, "*.[z-a]ey"} {
 		if _, err := ParseGlobs([]string{pattern}); err == nil {
 			t.Errorf("%q is taken", pattern)
 		}
@@ -56,6 +57,7 @@ func TestAPatternMatchesOnlyBelowTheSourceOrFailsWhatItMayMean(t *testing.T) {
 		{"node", "cache/node/.", "block cache/x config/key", ""},
 		{"n*", "cache/node", "block cache/x config/key", ""},
 		{"c*g", "cache/node/cache cache/node/config", "x", "cache/node/config"},
+		{"node/**", "cache/node/config empty", "", "cache/node/config"},
 		{"*", "empty", "", ""},
 		{"node", "cache/node", "", "cache/node"},
 		{"*", "cache/node/.", "", "cache/node/."},

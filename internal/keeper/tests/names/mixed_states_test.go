@@ -103,3 +103,33 @@ func TestStripMergesNoFolders(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreSeesAnotherVersionThatWasRestoredAboveBelowOrThroughALink(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := rig.NewSwarm(t)
+		for _, night := range []rig.Contents{{"1.log": "a"}, {"2.log": "b"}} {
+			s.Must(mirror(s, t.Context(), nil, nil, folderOf(s, night)).err)
+		}
+		restore := func(dir, version, into string) string {
+			arg, strip := "n@"+version, 0
+			if into == "db" {
+				arg, strip = arg+"/db/", 1
+			}
+			leftOver, err := restoreOver(s, filepath.Join(dir, into), arg, strip)
+			if (err == nil) != (len(leftOver) == 0) {
+				t.Errorf("%q are left over: %v", leftOver, err)
+			}
+			return strings.Join(leftOver, " ")
+		}
+		linked := folderOf(s, rig.Contents{"disk/db/": ""})
+		s.Must(os.Symlink("disk/db", filepath.Join(linked, "db")))
+		for _, c := range []struct{ dir, first, second, want string }{
+			{t.TempDir(), ".", "db", "2.log"}, {t.TempDir(), "db", ".", "db/2.log"}, {linked, ".", ".", "db/2.log"}, {linked, ".", "db", "2.log"},
+			{t.TempDir(), "backup", ".", ""}, {t.TempDir(), ".", "backup", ""},
+		} {
+			if got := restore(c.dir, "2", c.first) + restore(c.dir, "1", c.second); got != c.want {
+				t.Errorf("into %s and then %s, %q is left over", c.first, c.second, got)
+			}
+		}
+	})
+}
