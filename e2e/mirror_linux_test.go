@@ -35,6 +35,7 @@ func TestAMirrorTellsAnUnmountedDiskFromADrainedFolder(t *testing.T) {
 		{"touch node/ancient", usage, "ancient/a ancient/b head"},
 		{"mount --bind node/ancient node/ancient", usage, "ancient/a ancient/b head"}, // as a container is given it
 		{"echo >node/ancient/stray", usage, "ancient/a ancient/b head"},
+		{mount + `; echo >>disk/a; echo >>disk/b; "$1" put --config "$4" --name n node; umount node/ancient`, usage, "ancient/a ancient/b head"},
 		{"rm -r node/ancient", usage, "ancient/a ancient/b head"},
 		{"mkdir node/ancient; rm disk/*; " + mount, done, "head"},
 	} {
@@ -47,6 +48,18 @@ func TestAMirrorTellsAnUnmountedDiskFromADrainedFolder(t *testing.T) {
 		}
 		if cmd.ProcessState.ExitCode() != night.status || strings.Join(paths, " ") != night.paths {
 			t.Fatalf("after %q the name has %q, and the mirror ended with %v: %s", night.before, paths, cmd.ProcessState, out)
+		}
+	}
+	// Each script mirrors with a disk, and then without it.
+	for label, script := range map[string]string{
+		"two":   "mkdir a b; mount --bind one a; mount --bind disk/node b; m a b; umount b; echo >b/LOG; m a b",
+		"above": "mkdir -p mnt/node/blocks; echo >mnt/node/LOG; mount --bind disk mnt; m mnt/node; umount mnt; m mnt/node",
+	} {
+		mirror := `m() { "$0" put --config "$CONFIG" --name ` + label + ` --mirror "$@"; }; `
+		cmd := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-ec", mirror+script, holdfast)
+		cmd.Dir, cmd.Env = fileTree{"one/state": "1", "disk/node/blocks/1": "2"}.write(t), append(os.Environ(), "CONFIG="+d.Config)
+		if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != usage || !strings.Contains(string(out), "is at version 1") {
+			t.Errorf("%s: %v: %s", label, cmd.ProcessState, out)
 		}
 	}
 	check(t, os.Rename(filepath.Join(dir, "node/head"), filepath.Join(dir, "node/other")))

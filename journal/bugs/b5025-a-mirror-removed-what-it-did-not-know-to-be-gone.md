@@ -16,6 +16,9 @@ An empty folder was judged by its date against the rows' dates, which say nothin
 Each row that a mirror writes or keeps has a note of how far above the file its disk was mounted, and of that root's inode. A row is removed only if that folder is a mount point still. If it is empty, it must also have the same inode, since a container is given a bare mount point as a mount. A row with no note is not removed from an empty folder.
 The folders are walked again before the commit, and names, sizes, times and inodes must agree. A name that ends in a slash is refused.
 
+A model that tested the first fix got past it in four ways: with two sources that were both mounts, with a plain `put` between two mirrors, with a disk above the source, and with writes through `mmap`, which change no time.
+So the note also counts the mounted sources, outlasts a `put`, and says how far above the source its disk was. And a file that some visible process had in a shared mapping at the start is read again before the commit.
+
 | where to keep the note | verdict |
 |---|---|
 | Beside the config | No: a container or a second machine would never know |
@@ -27,8 +30,8 @@ The folders are walked again before the commit, and names, sizes, times and inod
 - A second walk. Those files, unchanged, took 3.5 to 4.4 s in three runs on three busy cores, and 3.3 to 3.7 s before. A mirror of a folder that is in use now fails unless what changes is excluded.
 - A folder that is no longer a mount point on purpose needs an `rm` of the files that have gone with that.
 
-P582 was: "`put --mirror` changes nothing if a folder in the source has been empty since before its files were stored." It is now: "`put --mirror` changes nothing if a missing file was, at the last mirror, under a mount point in the source that is none now, or was in a folder that is empty and no mirror has seen it."
+P582 was: "`put --mirror` changes nothing if a folder in the source has been empty since before its files were stored." It is now: "`put --mirror` changes nothing if a missing file was, at the last mirror, under a mount point in the source that is none now, or was in a folder that is empty and not known to be on its disk."
 P344 gains: "a file in it changes meanwhile".
 
 ## Tests
-`TestAMirrorTellsAnUnmountedDiskFromADrainedFolder` in `e2e` uses real bind mounts. `TestAMirrorOfAFolderThatChangesMakesNoVersion` is in `internal/keeper/tests/names`. On other systems than Linux the code was only compiled.
+`TestAMirrorTellsAnUnmountedDiskFromADrainedFolder` in `e2e` uses real bind mounts. `TestAMirrorOfAFolderThatChangesMakesNoVersion` and `TestAMirrorSeesAWriteThroughAMapping` are in `internal/keeper/tests/names`. On other systems than Linux the code was only compiled.

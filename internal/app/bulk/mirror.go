@@ -45,7 +45,7 @@ func (s *Store) Mirror(ctx context.Context, c *client.Client, name *client.Name,
 	if err != nil {
 		return nil, 0, err
 	}
-	m := &mirror{Store: s, transaction: t}
+	m := &mirror{Store: s, transaction: t, mappedInodes: mappedInodes()}
 	for len(files) > 0 && err == nil {
 		step := nextStep(files)
 		files, err = files[len(step):], m.stage(ctx, step)
@@ -54,7 +54,7 @@ func (s *Store) Mirror(ctx context.Context, c *client.Client, name *client.Name,
 		return nil, 0, err
 	} else if len(m.staged) == 0 && !m.sawUnchanged {
 		return nil, 0, errNothingToMirror(paths[0])
-	} else if err := s.checkUnchanged(ctx, sources); err != nil {
+	} else if err := m.checkUnchanged(ctx, sources); err != nil {
 		return nil, 0, err
 	} else if s.DryRun != nil {
 		m.reportStaged()
@@ -95,6 +95,9 @@ type mirror struct {
 	staged       []stagedFile
 	changed      bool // some need a new row
 	sawUnchanged bool // some file gave [ErrUnderRepair]
+
+	mappedInodes map[uint64]bool
+	mapped       []mappedFile
 }
 
 // stagedFile is the little that a [Result] needs.
@@ -124,6 +127,9 @@ func (m *mirror) stage(ctx context.Context, step []*entry) error {
 	for f := range p.uploaded {
 		if !f.listed && m.DryRun == nil {
 			changes = append(changes, f.change())
+		}
+		if m.mappedInodes[inodeOf(f.info)] && m.DryRun == nil {
+			m.mapped = append(m.mapped, mappedFile{f.upload, f.object.Content.Sum(), f.object.Content.Pieces()})
 		}
 		file := stagedFile{name: f.name, size: f.result.Size, had: f.result.Had, endsS: f.result.Ends.Unix()}
 		if stored := f.object.Content.Stored(); stored != (client.Stored{}) {

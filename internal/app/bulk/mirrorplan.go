@@ -42,6 +42,7 @@ func (s *Store) planMirror(ctx context.Context, base *client.Snapshot, folders [
 	if bare := disk.noteFolders(folders); bare != "" {
 		return nil, nil, nil, errNothingToMirror(bare)
 	}
+	noteSources(disk.folders)
 	gone, err := UntilDeadline(ctx, func() ([]string, error) { return disk.lacking(ctx, base, s.publisher.folder) })
 	return files, disk.folders, gone, err
 }

@@ -1,10 +1,12 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"io/fs"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -22,9 +24,37 @@ func (w *walked) noteFile(folder string, info fs.FileInfo) {
 	}{info.Name(), stampOf(info), inodeOf(info)})
 }
 
+// mappedFile was in a shared mapping when the mirror began. A write through that need not change its time, so it is read again.
+type mappedFile struct {
+	upload
+	sum    client.ContentID
+	pieces []client.Piece
+}
+
+func (f mappedFile) check(ctx context.Context) error {
+	file, err := f.open()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, same := holds(ctx, file, f.sum, f.pieces...); !same {
+		return cmp.Or(ctx.Err(), errChangedDuring(f.path))
+	}
+	return nil
+}
+
+func errChangedDuring(path string) error {
+	return rpc.Errorf(rpc.Failed, "%s changed during the mirror, which would not be a state that existed. Mirror a snapshot, or leave out what changes with --exclude", path)
+}
+
 // checkUnchanged walks some folders again.
-func (s *Store) checkUnchanged(ctx context.Context, sources []*walked) error {
-	again := &Store{Exclude: s.Exclude, Except: s.Except, Skipped: func(string) {}, mirrors: true}
+func (m *mirror) checkUnchanged(ctx context.Context, sources []*walked) error {
+	for _, f := range m.mapped {
+		if err := f.check(ctx); err != nil {
+			return err
+		}
+	}
+	again := &Store{Exclude: m.Exclude, Except: m.Except, Skipped: func(string) {}, mirrors: true}
 	for _, then := range sources {
 		now := again.newWalked(then.path, then.info)
 		for _, e := range again.walk(ctx, now, now.path, "", nil) {
@@ -33,7 +63,7 @@ func (s *Store) checkUnchanged(ctx context.Context, sources []*walked) error {
 			}
 		}
 		if folder, differs := difference(then.states, now.states); differs {
-			return rpc.Errorf(rpc.Failed, "the files in %s changed during the mirror, which would not be a state that existed. Mirror a snapshot, or leave out what changes with --exclude", within(now.path, folder))
+			return errChangedDuring("the files in " + within(now.path, folder))
 		}
 	}
 	return nil

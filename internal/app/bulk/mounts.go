@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/ferrowood/holdfast/client"
@@ -13,18 +15,36 @@ import (
 // A folder whose disk is not mounted looks like one whose files were deleted. So a mirror notes in each row where that file's disk
 // was mounted, and a later one removes the row only if the disk is still there. The note is in the name, so any machine can mirror.
 
-// mountNote is the key of that note in a row's Meta. Its value is "LEVELS:INODE": the mount point was so many folders above the
-// file, and its root had that inode. Zero levels say that there was none in the source. The S3 front shows no key that begins so.
+// mountNote is the key of that note in a row's Meta. The S3 front shows no key that begins so. Its value is LEVELS:FACT.
+//
+//	the nearest mount point   LEVELS                     FACT
+//	lies within the source    folders above the file     the inode of its root
+//	is the source             likewise                   how many of the mirror's sources were mount points
+//	lies above the source     0                          folders above the source, or 0 if it is the system's root
+//
+// None of these changes from one night's snapshot to the next, which would change every row.
 const mountNote = "http:holdfast-mount"
 
 // noteFolder records whether a folder of the source is a mount point. The top's name is ".".
 func (w *walked) noteFolder(folder, name string) {
 	inode, isMount, known := mountAt(folder)
-	if name == "." {
-		inode = 0 // It may be a new snapshot each night, which must not change every row. An empty top is refused in any case.
-	}
 	if w.mountsUnknown = w.mountsUnknown || !known; isMount {
 		w.mounts[name] = inode
+	}
+}
+
+// noteSources fills in what the notes say of a mirror's sources as a whole.
+func noteSources(sources []*walked) {
+	mounted := slices.DeleteFunc(slices.Clone(sources), func(w *walked) bool { _, isMount := w.mounts["."]; return !isMount })
+	for _, w := range mounted {
+		w.mounts["."] = uint64(len(mounted))
+	}
+	for _, w := range sources {
+		for levels, dir := uint64(0), filepath.FromSlash(w.resolved); filepath.Dir(dir) != dir && w.mountAbove == 0; levels, dir = levels+1, filepath.Dir(dir) {
+			if _, isMount, _ := mountAt(dir); isMount {
+				w.mountAbove = levels
+			}
+		}
 	}
 }
 
@@ -39,7 +59,7 @@ func (w *walked) mountOf(name string) string {
 	if w.mountsUnknown {
 		return ""
 	}
-	return "0:0"
+	return fmt.Sprint("0:", w.mountAbove)
 }
 
 // withMount returns attributes with another note, or with none.
@@ -60,17 +80,17 @@ func withMount(a client.Attributes, note string) client.Attributes {
 func (d *onDisk) checkMounted(name string, object client.Object) error {
 	const advice = "If the files are meant to go, use `holdfast rm -r`"
 	var levels int
-	var inode uint64
-	if _, err := fmt.Sscanf(object.Meta[mountNote], "%d:%d", &levels, &inode); err != nil {
+	var fact uint64
+	if _, unnoted := fmt.Sscanf(object.Meta[mountNote], "%d:%d", &levels, &fact); unnoted != nil || levels <= 0 || levels > strings.Count(name, "/")+1 {
+		// The source may have moved, so a disk above it that seems to be missing counts only with an empty folder.
 		for _, w := range d.folders {
-			for step := path.Dir(name); step != "."; step = path.Dir(step) {
+			isKnown := unnoted == nil && levels == 0 && (fact == 0 || fact == w.mountAbove)
+			for step := path.Dir(name); step != "." && !isKnown; step = path.Dir(step) {
 				if w.empty[step] {
-					return rpc.Errorf(rpc.Usage, "%s is empty, and no mirror has noted which disk %.200q was on, so that may not be mounted. %s", within(w.path, step), object.Key, advice)
+					return rpc.Errorf(rpc.Usage, "%s is empty, and is not known to be on the disk that had %.200q, so that may not be mounted. %s", within(w.path, step), object.Key, advice)
 				}
 			}
 		}
-		return nil
-	} else if levels <= 0 || levels > strings.Count(name, "/")+1 {
 		return nil
 	}
 	point := name
@@ -79,7 +99,7 @@ func (d *onDisk) checkMounted(name string, object client.Object) error {
 	}
 	for _, w := range d.folders {
 		// A container or a service may be given the bare mount point as a mount of its own. That is empty, and has another inode.
-		if now, isMount := w.mounts[point]; isMount && (now == inode || !w.empty[point]) {
+		if now, isMount := w.mounts[point]; isMount && (now == fact || point == "." && now > fact || point != "." && !w.empty[point]) {
 			return nil
 		}
 	}

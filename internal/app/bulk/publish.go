@@ -331,14 +331,18 @@ func (f *uploaded) describe(_, current *client.Object) (client.Attributes, error
 	if current != nil && !current.Content.IsTemporary() && f.object.Content.IsTemporary() && current.Content.Size() == f.object.Content.Size() {
 		f.overPermanent.Store(true)
 	}
+	attributes, mount := client.Attributes{Modified: f.read}, f.mount
+	if current != nil { // A store that is no mirror leaves what the last one knew of the path.
+		mount = cmp.Or(mount, current.Meta[mountNote])
+	}
 	if current != nil && current.Content.Sum() == f.object.Content.Sum() {
-		return withMount(current.Attributes, cmp.Or(f.mount, current.Meta[mountNote])), nil
+		attributes = current.Attributes
 	} else if current != nil && !f.isStream() && f.hasChanged() && (current.Content.Sum() != f.old.Sum() || f.mayHave(context.Background(), f.old)) {
 		return client.Attributes{}, errStale
 	} else if current != nil && f.resent && current.Content.Sum() == f.old.Sum() {
-		return withMount(client.Attributes{Modified: f.read, ContentType: current.ContentType, Meta: current.Meta}, f.mount), nil
+		attributes.ContentType, attributes.Meta = current.ContentType, current.Meta
 	}
-	return withMount(client.Attributes{Modified: f.read}, f.mount), nil
+	return withMount(attributes, mount), nil
 }
 
 // mayHave reports whether the file has some bytes, or is gone.

@@ -35,6 +35,7 @@ type walked struct {
 	empty         map[string]bool   // those that gave no entry
 	mounts        map[string]uint64 // see [walked.noteFolder]
 	mountsUnknown bool
+	mountAbove    uint64            // see [mountNote]
 	states        map[string]uint64 // see [walked.noteFile]
 }
 

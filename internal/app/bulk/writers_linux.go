@@ -84,6 +84,20 @@ func isMapped(f *os.File) bool {
 	})
 }
 
+// mappedInodes returns those of the files, on any disk, that the processes which we may look at have in shared mappings.
+func mappedInodes() map[uint64]bool {
+	inodes := map[uint64]bool{}
+	tables, _ := filepath.Glob("/proc/[0-9]*/maps") // The pattern is valid.
+	for _, table := range tables {
+		for _, m := range readMappings(table) {
+			if m.shared {
+				inodes[m.inode] = true
+			}
+		}
+	}
+	return inodes
+}
+
 func canWrite(link string) bool {
 	l, err := os.Lstat(link)
 	return err == nil && l.Mode()&fs.FileMode(unix.S_IWUSR) != 0
@@ -92,7 +106,9 @@ func canWrite(link string) bool {
 type mapping struct {
 	from     uint64
 	file     string // device and inode
-	writable bool   // it is shared, and its protection allows writes or could be changed to
+	inode    uint64
+	shared   bool
+	writable bool // it is shared, and its protection allows writes or could be changed to
 }
 
 func readMappings(path string) (all []mapping) {
@@ -101,7 +117,8 @@ func readMappings(path string) (all []mapping) {
 		switch fields := strings.Fields(line); {
 		case len(fields) >= 5 && !strings.HasSuffix(fields[0], ":"):
 			from, _, _ := strings.Cut(fields[0], "-")
-			m := mapping{file: fields[3] + " " + fields[4]}
+			m := mapping{file: fields[3] + " " + fields[4], shared: strings.HasSuffix(fields[1], "s")}
+			m.inode, _ = strconv.ParseUint(fields[4], 10, 64)
 			m.from, _ = strconv.ParseUint(from, 16, 64) // The kernel wrote it.
 			all = append(all, m)
 		case len(all) > 0 && strings.HasPrefix(line, "VmFlags:"):

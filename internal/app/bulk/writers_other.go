@@ -12,3 +12,5 @@ import (
 func watchWriters(*os.File) (written func() bool, sure bool) {
 	return func() bool { return false }, runtime.GOOS == "windows"
 }
+
+func mappedInodes() map[uint64]bool { return nil }
