@@ -38,7 +38,8 @@ func TestAMixOfAFilesStatesIsNotAcknowledged(t *testing.T) {
 	t.Parallel()
 	const partSize = 1 << 20
 	d := startDev(t, swarm.Options{Hosts: 4, Keepers: 1, K: 2, N: 4, PartSize: partSize})
-	c, err := client.Open(d.Config)
+	// The search for secrets would read the second part before the first is stored, and so leave no mix to refuse.
+	c, err := client.Open(d.Config, client.WithSecretsAllowed(true))
 	check(t, err)
 	defer c.Close()
 	if _, err := c.Put(t.Context(), &changingFile{data: make([]byte, 3*partSize), partSize: partSize}, 3*partSize); !errors.Is(err, client.ErrChanged) {
