@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // RebuildOrder has a host make one shelf of a sealed group.
@@ -43,3 +44,6 @@ type Progress struct {
 	// They are told before the end too, and only make the keeper read those files.
 	Miscoded []int64 `cbor:"5,keyasint"`
 }
+
+// ErrNoRoomToRebuild matches a host's refusal of a shelf that does not fit. The host may still take a smaller one.
+var ErrNoRoomToRebuild = &rpc.Error{Code: rpc.Busy, Cause: "no_room_to_rebuild", Message: "the shelf does not fit"}

@@ -7,6 +7,7 @@ package rebuild
 
 import (
 	"context"
+	"fmt"
 	"errors"
 	"log/slog"
 	"maps"
@@ -143,7 +144,7 @@ func (r *Rebuilder) admit(o *order, finished bool) error {
 		return &rpc.Error{Code: rpc.Busy, Message: "the host has all the rebuilds that it can take", RetryAfter: r.cfg.Deadline().Beat()}
 	}
 	if free := r.cfg.Store.Free() - r.Owed(); need > 0 && need > free {
-		return rpc.Errorf(rpc.Busy, "the shelf needs %d bytes, and the host has room for %d", need, max(free, 0))
+		return fmt.Errorf("%w: it needs %d bytes, and the host has room for %d", api.ErrNoRoomToRebuild, need, max(free, 0))
 	}
 	if o.Standby { // The budget of traffic does not count the trash.
 		need = spanOf(o.places)

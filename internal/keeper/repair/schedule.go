@@ -224,6 +224,8 @@ func endingOf(err error) planner.Ending {
 		return planner.Healed
 	case errors.Is(err, errCancelled):
 		return planner.Cancelled
+	case errors.Is(err, api.ErrNoRoomToRebuild):
+		return planner.NoRoom
 	case rpc.CodeOf(err) == rpc.Busy || occupied:
 		return planner.Refused
 	case errors.Is(err, errFalseHoles):

@@ -25,6 +25,7 @@ type history struct {
 	retryAt      time.Time       // no host is asked before this
 	retryTriedAt time.Time       // none of triedHosts is asked before this
 
+	noRoom        map[group.HostNum]roomRefusal
 	missed        miss      // see misses.go
 	extraMissedAt time.Time // when the last search for an extra move failed; zero if it did not
 

@@ -76,6 +76,7 @@ type Move struct {
 	portions   int           // of the shelf, that its host has claimed so far
 	bottleneck group.HostNum // the source that it has to itself, if any
 
+	hostFree int64     // by its host's status, when it was planned
 	standsIn bool      // the host does not suit the seat
 	released bool      // the host has finished its part
 	proved   bool      // its whole shelf has passed its first proof
@@ -266,6 +267,7 @@ const (
 	Healed      Ending = iota
 	Cancelled          // no longer wanted
 	Refused            // its host was busy after all, or has another shelf of the group
+	NoRoom             // its host refused, since the shelf does not fit
 	Interrupted        // by the keeper's own trouble, such as a lost quorum; its host keeps the order
 	Outdated           // the group has changed, and the shelf may no longer take the seat
 	LeftHoles          // its host finished, with holes that are not its fault
@@ -274,7 +276,7 @@ const (
 )
 
 // Failed reports whether the move was tried, and did not heal the shelf.
-func (e Ending) Failed() bool { return e != Healed && e != Cancelled && e != Refused }
+func (e Ending) Failed() bool { return e != Healed && e != Cancelled && e != Refused && e != NoRoom }
 
 // BlamesHost reports whether the move's host is at fault.
 func (e Ending) BlamesHost() bool { return e == Abandoned || e == FalseHoles }
@@ -284,12 +286,16 @@ func (e Ending) BlamesHost() bool { return e == Abandoned || e == FalseHoles }
 // If the host is to blame it is backed off, and the shelf goes straight to another host. Otherwise the
 // shelf waits for a while.
 func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
-	finished := mv.released
-	p.Release(now, mv, 0) // The host's next status will give the true number.
+	h, b := p.histories[mv.Shelf], &p.rebuilders[mv.To]
+	finished, spare := mv.released, 0 // The host's next status will give the true number.
+	if how == NoRoom && mv.hostFree < mv.Bytes {
+		h.noteNoRoom(now, mv, p.deadline)
+		spare = b.spare + 1
+	}
+	p.Release(now, mv, spare)
 	if !mv.Extant && !mv.Extra {
 		p.lostMoves--
 	}
-	h, b := p.histories[mv.Shelf], &p.rebuilders[mv.To]
 	h.moves = slices.DeleteFunc(h.moves, func(other *Move) bool { return other == mv })
 	switch {
 	case how == Healed:
@@ -304,7 +310,7 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 		return h.failures
 	case how == Cancelled || !mv.Meets(h.need) && mv.To != h.need.Holder: // Another host has taken the seat since.
 		return h.failures
-	case how == Refused:
+	case how == Refused || how == NoRoom:
 		if mv.Standby {
 			h.retryStandbyAt = now.Add(p.deadline.Beat())
 		}

@@ -178,7 +178,7 @@ func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra b
 	}
 	turn := r.turn(need, rec)
 	mv.Extra, mv.Limit, mv.began, mv.due = extra, maxTurns*turn, r.now, r.now.Add(turn)
-	mv.Yields = extra || r.followsLost(h)
+	mv.Yields, mv.hostFree = extra || r.followsLost(h), r.host(mv.To).Free
 	mv.standsIn = mv.To != mv.Holder && !r.host(mv.To).suits(rec.Code, need.Shelf.Index)
 	mv.turn, mv.timed = turn, !extra && !lastSources && mv.To != begun && mv.To != mv.Holder
 	mv.showTime = forecast.TransferTime(min(unshownBytes, float64(need.Bytes)*rec.Code.RepairCost()), float64(r.Link)/2)

@@ -96,7 +96,7 @@ func (s *search) inPlace() *Move {
 // fill its holes, but has no first claim to rebuild a whole shelf.
 func (s *search) holderMayRepair() bool {
 	holder, reason := s.host(s.need.Holder), s.need.Reason
-	return holder.answering() && (reason == seats.Holed || reason == seats.Lost && s.tier(holder.Host))
+	return holder.answering() && !s.lacksRoom(holder) && (reason == seats.Holed || reason == seats.Lost && s.tier(holder.Host))
 }
 
 func (s *search) holderCanRepair() bool {
@@ -184,7 +184,7 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 
 // mayComplete reports whether a host that may have some of the shelf can be asked for the rest, whatever room it has.
 func (s *search) mayComplete(h Host) bool {
-	return !h.Shedding && s.tier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
+	return !h.Shedding && !s.lacksRoom(h) && s.tier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
 }
 
 // preferred reports whether a host is not slow, not in a failing region, not backed off, and not wanted for another seat.
