@@ -3,7 +3,8 @@
 // A keeper that has had no session for a grace pings every host that its copy of the catalog names, once a grace (survey.go).
 // Once a period it challenges their shelves (audit.go), and blames nobody. For each seat whose holder has missed two surveys or
 // failed its challenge, it has another host rebuild the shelf (copies.go). Such a copy has no seat, and
-// nothing is deleted. Once there is a quorum, inventories find the copies, and repair uses them as it does any stray.
+// nothing is deleted. Only hosts keep a record of the copies, so each keeper asks them for those (earlier.go).
+// Once there is a quorum, inventories find the copies, and repair uses them as it does any stray.
 //
 // A keeper that is only cut off must not fill the room that a working quorum needs. So it orders nothing unless hosts with half
 // of the seats say that no keeper has looked after them for a grace. It takes at most a quarter of any host's free room.
@@ -74,7 +75,8 @@ func (o *outage) run(ctx context.Context) {
 			}
 			continue
 		}
-		if surveyed, o.queue, mayAct = time.Now(), nil, o.survey(ctx); mayAct {
+		surveyed, o.queue, mayAct = time.Now(), nil, o.survey(ctx)
+		if o.Tasks.Start(findTask, nil, o.findCopies); mayAct {
 			o.made.outage.Store(o)
 			o.queue = o.needs()
 			if time.Since(auditAt) >= o.Settings.ProofPeriod()-o.Deadline.Grace()/2 && o.Tasks.Start(auditTask, nil, o.audit) {

@@ -25,6 +25,8 @@ type host struct {
 	unkept   bool // by the last survey, no keeper looks after it, and it knows of no later catalog than ours
 	room     int64
 	copies   []group.ShelfID // that it has made
+	strays   []group.ShelfID // that it says it had already, and that have yet to be needed
+	listed   bool            // it has been asked for those
 	takes    bool            // copies: it answered the last survey, and is in good standing
 }
 
