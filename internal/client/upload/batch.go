@@ -33,7 +33,7 @@ type batcher struct {
 type batch struct {
 	files  []*encodedFile
 	room   int64
-	spare  int64 // the most quota that any of its files must leave free
+	spare  int64         // the most quota that any of its files must leave free
 	closed chan struct{} // once it takes no more files
 
 	offered atomic.Bool   // it is past waiting for the limiter
