@@ -802,5 +802,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5124](b5124-ended-files-raised-the-alert-for-unreadable-ones.md) | after a lost catalog, files that had ended raised the alert for unreadable ones | fixed |
 | [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move --checksum` deletes the last copy of an object that the network has lost | **partly fixed** |
 | [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file can pass the keepers' checks as a permanent one | **open** |
+| [B5181](b5181-a-file-stored-again-under-a-new-code.md) | a lost file that is stored again after a change of code still counts as unreadable, and its last old host cannot leave | **open** |
+| [B5182](b5182-a-restart-without-a-quorum-forgot-the-copies.md) | a keeper with no quorum forgot its copies at a restart, and files were then lost | fixed |
+| [B5183](b5183-an-ended-file-comes-back-for-good.md) | after a lost catalog, one old piece of an expired file can come back for good, and keep its host from leaving | **open** |
+| [B5184](b5184-a-full-keeper-does-not-copy-its-last-files.md) | a lone keeper that restarts with a full disk does not repair the last files that it acknowledged, until the disk has room | **open** |
 | [B5200](b5200-a-large-host-could-not-show-its-shelves.md) | a host with over about 1,940 shelves could not bring a lost catalog back | fixed |
 | [B5201](b5201-lost-shelves-were-a-storm-for-good.md) | shelves that nobody could rebuild made a storm for good, so nothing was tagged or relayed again | fixed |
+| [B5202](b5202-refused-shelves-took-all-of-a-hosts-turns.md) | shelves that a host refused for want of room took all of its turns, and files that would have fitted were lost | fixed |
