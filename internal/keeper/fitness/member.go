@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -52,8 +55,26 @@ func (s *Service) reportVotes(v *view.View, r *api.SwarmReport) {
 			r.KeepersAbsent++
 			r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s has had no vote for %v, so the quorum counts it as down: "+
 				"check its log, its keeper.toml, and the members' ports", keeper.Peer.Addr, lacked.Round(time.Second)))
+		} else if by := s.notHearing(v, keeper.Peer.ID); len(by) > 0 {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("the etcd of keeper %s has not been heard by %s for over %v, so the quorum may not survive the loss of another member: "+
+				"check that it runs, and the members' ports", keeper.Peer.Addr, strings.Join(by, " or "), quorum.UnheardAfter))
 		}
 	}
+}
+
+// notHearing returns the addresses of the keepers whose etcd has lately had nothing from a member's.
+func (s *Service) notHearing(v *view.View, member identity.ID) (addrs []string) {
+	for _, keeper := range v.Keepers {
+		unheard := s.Health.RaftUnheard()
+		if keeper.Peer.ID != s.ID() {
+			gossip, _ := s.members.LastGossip(keeper.Peer.ID)
+			unheard = gossip.RaftUnheard
+		}
+		if slices.Contains(unheard, member) {
+			addrs = append(addrs, keeper.Peer.Addr)
+		}
+	}
+	return addrs
 }
 
 // AwaitRestart ends a keeper whose etcd has failed, so that it is started again. While

@@ -39,6 +39,9 @@ func (s *Service) Register(server *rpc.Server) {
 // have no session.
 func (s *Service) Tick(v *view.View) {
 	s.Health.NoteVote(!s.LacksVote())
+	if s.member != nil {
+		s.Health.NoteRaftUnheard(s.member.Unheard())
+	}
 	s.review(v)
 	s.help(v)
 	s.followAbsences(v)

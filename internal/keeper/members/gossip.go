@@ -39,6 +39,7 @@ type gossip struct {
 	DownSinceMS map[group.HostNum]int64               `cbor:"27,keyasint,omitempty"`
 	FailedMove  node.FailedMove                       `cbor:"12,keyasint"`
 	WithoutVote time.Duration                         `cbor:"22,keyasint,omitempty"`
+	RaftUnheard []identity.ID                         `cbor:"30,keyasint,omitempty"` // see [node.Health.RaftUnheard]
 	Ages        node.Ages                             `cbor:"28,keyasint,omitempty"` // for a listener that has just started
 	TooOld      map[group.HostNum]rpc.Protocol        `cbor:"29,keyasint,omitempty"` // likewise
 	Sums        node.SumsNews                         `cbor:"76,keyasint,omitzero"`
@@ -57,6 +58,7 @@ func (s *Service) gossipSince(since time.Duration) gossip {
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: s.SteadyTime(), ProofsChecked: s.Challenger.Checked(), ProofLag: s.load.Lag()}
 	g.Moves, g.Strays, g.FailedMove, g.Sums = s.above.Moves(), s.above.Strays(), s.Health.FailedMove(), s.SumsNews()
 	g.Set, g.Overruled, g.WithoutVote = s.Self.Trust().SignedSet(), s.Self.Trust().Overruled(), s.Health.WithoutVote()
+	g.RaftUnheard = s.Health.RaftUnheard()
 	if since == 0 {
 		g.Ages, g.TooOld = s.SavedAges(), tooOldHosts(v)
 		g.Unsaved, g.DownSinceMS = map[group.HostNum][]catalog.Complaint{}, map[group.HostNum]int64{}

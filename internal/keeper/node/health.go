@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
@@ -33,8 +34,9 @@ type Health struct {
 	linkDoubt    time.Duration // for how long a failed test of the link is taken to hold
 	linkFailedAt time.Time
 
-	failedMove FailedMove
-	voteLostAt time.Time // zero unless this keeper is a member that has no vote
+	failedMove  FailedMove
+	voteLostAt  time.Time // zero unless this keeper is a member that has no vote
+	raftUnheard []identity.ID
 
 	done, failed int // challenges and moves, since windowAt
 	lastFailure  error
@@ -137,6 +139,20 @@ func (h *Health) WithoutVote() time.Duration {
 		return 0
 	}
 	return time.Since(h.voteLostAt)
+}
+
+// NoteRaftUnheard records what [Health.RaftUnheard] returns.
+func (h *Health) NoteRaftUnheard(members []identity.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.raftUnheard = members
+}
+
+// RaftUnheard returns the members from which this keeper's etcd has lately had nothing. The caller must not change the list.
+func (h *Health) RaftUnheard() []identity.ID {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.raftUnheard
 }
 
 // WorkError returns why most challenges and moves have lately failed, if they have.

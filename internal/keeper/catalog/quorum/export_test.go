@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"io"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.uber.org/zap"
@@ -91,3 +92,13 @@ func (stuck Stuck) Register(cfg Config, s *rpc.Server) {
 
 // RaftID is a member's number in etcd's replies.
 func (m Member) RaftID() uint64 { return m.raftID() }
+
+// EtcdStarted returns when this member last started etcd, or zero if that is not running.
+func (n *Node) EtcdStarted() time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.server == nil {
+		return time.Time{}
+	}
+	return n.server.started
+}

@@ -28,8 +28,8 @@ type narrowPaths struct {
 	onlyCalls bool // on etcd's peer port, raft's own connections are spared
 }
 
-// front listens at a new address, which it returns, and passes connections on to a member's.
-func (p *narrowPaths) front(t *testing.T, addr string) string {
+// listenInFront listens at a new address that can stand for a member's.
+func listenInFront(t *testing.T, addr string) net.Listener {
 	member := netip.MustParseAddrPort(addr)
 	ip := member.Addr().As4()
 	ip[1] ^= 0x80 // The port must stay, as the member takes its own from the same setting.
@@ -38,6 +38,12 @@ func (p *narrowPaths) front(t *testing.T, addr string) string {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
+	return l
+}
+
+// front listens at a new address, which it returns, and passes connections on to a member's.
+func (p *narrowPaths) front(t *testing.T, addr string) string {
+	l := listenInFront(t, addr)
 	go func() {
 		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
 			if out, err := net.Dial("tcp", addr); err != nil {

@@ -95,6 +95,7 @@ func (p *port) admit(conn net.Conn) bool {
 		if conn = peeked; err != nil || forCalls {
 			return forCalls && p.calls.admit(conn)
 		}
+		conn = acceptedConn{conn}
 	}
 	g := &trackedConn{conn, p}
 	limited, lift := rpc.LimitHandshake(g)

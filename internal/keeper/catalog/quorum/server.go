@@ -59,6 +59,8 @@ type server struct {
 	peers   *http.Server
 	clients *grpc.Server
 	ports   [2]*port
+	links   *links
+	started time.Time
 
 	running context.Context
 	cancel  context.CancelFunc
@@ -92,13 +94,17 @@ func startServer(cfg Config, d disk, peers, clients *port, last *fatalErrors) (_
 	if err != nil {
 		return nil, err
 	}
+	links := limitLinks(etcd)
 	etcd.Start()
 	s := &server{
-		cfg:  cfg,
-		etcd: etcd,
+		cfg:     cfg,
+		etcd:    etcd,
+		links:   links,
+		started: time.Now(),
 		peers: &http.Server{
 			Handler:           etcdhttp.NewPeerHandler(etcd.Logger(), promptRenewals{etcd}),
 			ReadHeaderTimeout: handshakeTimeout,
+			IdleTimeout:       2 * stallLimit, // after the other side has hung up, if it can
 			ErrorLog:          slog.NewLogLogger(cfg.logger().Handler(), slog.LevelDebug),
 		},
 		clients: v3rpc.Server(etcd, nil, endWithLeader(etcd, cfg.Deadline.Election()/8), grpc.ConnectionTimeout(handshakeTimeout), grpc.WaitForHandlers(true)),
