@@ -70,6 +70,12 @@ func (g Generation) HasWord() bool { return g.r.Word.State == Given }
 // WordSuspended reports whether it is [Suspended].
 func (g Generation) WordSuspended() bool { return g.r.Word.State == Suspended }
 
+// SuspendedByRemoval reports whether only a keeper's removal has suspended it. Etcd has then not started from disks since the word last held,
+// as that begins a wait.
+func (g Generation) SuspendedByRemoval() bool {
+	return g.WordSuspended() && g.WaitOver() && g.AfterWaitBegan(g.r.Word.Lapsed)
+}
+
 // WordWanted reports whether it is [Wanted].
 func (g Generation) WordWanted() bool { return g.r.Word.State == Wanted }
 

@@ -213,7 +213,7 @@ func (s *Service) Count(v *view.View) {
 	v.TimeRival(s.Deadline, s.generation.Restoring())
 	v.Capacity = v.Measure(forNewFiles)
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
-	v.ScanAge = s.scan.Age(now.Fair)
+	v.ScanAge, v.Asking = s.scan.Age(now.Fair), s.scan.Asking(v, now.Fair, s.Deadline)
 	if v.Refilling, v.Trickling = false, false; v.Session != 0 {
 		v.Refilling, v.Trickling = s.refill.Update(s.Catalog.Totals(), v.Codes, now.Real, s.Deadline)
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
+var errStillAsking = rpc.Errorf(rpc.Unavailable, "the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
+
 // endWait founds a new network's catalog, or has the keepers go on without what they are waiting for. That might
 // have shown files which the catalog lacks, so the catalog then counts as lost, and the admin must have accepted that.
 func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequest) (api.WaitEnded, error) {
@@ -24,14 +26,15 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 	case !caughtUp || !g.SameVerdict(latest):
 		return api.WaitEnded{}, node.ErrNoQuorum
 	case v.Phase == view.Scanning:
-		return api.WaitEnded{}, rpc.Errorf(rpc.Unavailable,
-			"the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
+		return api.WaitEnded{}, errStillAsking
 	}
 
 	ended, incomplete := s.countMissing(ctx, v)
 	var err error
 	switch {
 	case !ended.Waiting:
+	case incomplete && v.Asking: // What seems to be missing may only not have been asked for.
+		return api.WaitEnded{}, errStillAsking
 	case g.WasLost() && v.RivalMayHaveQuorum() && !req.AcceptLoss:
 		return api.WaitEnded{}, mayHaveRival(ended)
 	case g.WasLost():

@@ -24,7 +24,7 @@ func (s *Service) checkRevocable(ctx context.Context, _ rpc.Caller, keeper ident
 		return rpc.None{}, node.ErrNoQuorum
 	case !trust.Omits(keeper) || s.Catalog.Outdated(v.Generation):
 		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "this keeper has yet to take in the removal: see `holdfast keeper announce`")
-	case !complete || v.WantsWord(s.Self.Trust().Set()):
+	case !complete || v.LacksEvidence(s.Self.Trust().Set()):
 		return refuse("the keepers are waiting for hosts")
 	case s.repair.AnyEndangered(v):
 		return refuse("a group is short of slots, and may need its old shelves")

@@ -78,6 +78,8 @@ func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 		cause := "the keepers have started again from their disks, which may be old"
 		if g.WordWanted() {
 			cause = "the catalog was lost, or may have gone back in time"
+		} else if g.SuspendedByRemoval() {
+			cause = "a keeper has been removed, whose key could have changed the catalog"
 		}
 		heard := fmt.Sprintf("the hosts of %d of %d seats have been heard", r.SeatsHeard, r.SeatsAwaited)
 		if r.SeatsAwaited == 0 && !g.HasTally() {
@@ -87,16 +89,18 @@ func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 			"do not know of, and so do not repair. Start the missing hosts", cause, heard))
 	}
 	if r.AwaitsAdmin || r.AwaitsHosts {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("%s; %d known hosts have not been heard", waitAdvice(g), r.HostsUnheard))
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s; %d known hosts have not been heard", waitAdvice(g, v.Asking), r.HostsUnheard))
 	}
 }
 
 // waitAdvice says what end-wait would do for a catalog that is waiting.
-func waitAdvice(g belief.Generation) string {
+func waitAdvice(g belief.Generation, asking bool) string {
 	switch {
 	case g.WasLost():
 		return g.HowLost() + ", so an unknown file is unavailable, and never not_found. " +
 			"Nothing can be purged until you run `holdfast end-wait`: do that once every host that will come back has been heard"
+	case g.NeverLost() && asking:
+		return "the catalog may be old, so an unknown file is unavailable while the keepers hear the hosts that are in reach"
 	case g.NeverLost():
 		return "the catalog may be old, so an unknown file is unavailable until the hosts that are away come back. " +
 			"`holdfast end-wait --yes` goes on without them, and gives up not_found for good"

@@ -39,6 +39,9 @@ type Scan struct {
 	rush           time.Duration // when hosts were last coming in faster than newcomers do
 	heard          int           // hosts, at that time
 	over, complete bool
+
+	following      uint64        // the last generation that has only followed a new set
+	followingSince time.Duration // in fair time
 }
 
 // MaxScanGraces is how long a scan waits for hosts that are there but slow.
@@ -65,6 +68,28 @@ func (s *Scan) Update(v *View, now time.Duration, network settings.Network) Phas
 
 // Age returns for how long hosts have been showing their shelves to this generation.
 func (s *Scan) Age(now time.Duration) time.Duration { return now - s.began }
+
+// Asking reports whether the keepers lack the admin's word, and some host in reach has yet to show its shelves to this generation.
+// Such a host is not away. A generation that only follows a new set has no scan of its own, and gives its hosts as long as one would.
+func (s *Scan) Asking(v *View, now time.Duration, d settings.Deadline) bool {
+	g := v.Generation
+	inTime := now-s.began <= s.limit(g, d.Grace())
+	if g.Number != g.Origin() {
+		if s.following != g.Number {
+			s.following, s.followingSince = g.Number, now
+		}
+		inTime = now-s.followingSince <= MaxScanGraces*d.Grace()
+	}
+	if g.HasWord() || !inTime {
+		return false
+	}
+	for h := range v.All() {
+		if h.Status.Scanned != g.Number && (h.Record.Standing == api.Good || h.Record.Standing == api.Leaving) && !v.mayStayAway(h) {
+			return true
+		}
+	}
+	return false
+}
 
 func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 	g, k, grace := v.Generation, network.Code.K, network.Deadline.Grace()

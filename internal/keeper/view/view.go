@@ -39,6 +39,7 @@ type View struct {
 	Clock      group.Instant // see [catalog.Catalog.Clock]
 	Phase      Phase
 	ScanAge    time.Duration // since this keeper began the generation's recovery scan
+	Asking     bool          // see [Scan.Asking]
 	Refilling  bool          // see [Refill]
 	Trickling  bool          // likewise, of its last seats
 	Keepers    []catalog.Keeper

@@ -66,13 +66,18 @@ func (v *View) TooManyUnheard(set identity.Set) bool {
 	return len(unheard) >= set.LeastK() && (all == 0 || 10*away > all)
 }
 
-// WantsWord reports whether only the admin, or the return of hosts, can end the keepers' wait.
-func (v *View) WantsWord(set identity.Set) bool {
+// LacksEvidence reports whether the keepers cannot end their wait with what they have heard so far.
+func (v *View) LacksEvidence(set identity.Set) bool {
 	return v.Generation.WordWanted() || v.Generation.WordSuspended() && v.TooManyUnheard(set) || v.LostWitnesses()
+}
+
+// WantsWord reports whether only the admin, or the return of hosts, can end the keepers' wait. Hosts that have yet to be asked may end it too.
+func (v *View) WantsWord(set identity.Set) bool {
+	return v.LacksEvidence(set) && (v.Generation.WordWanted() || v.LostWitnesses() || !v.Asking)
 }
 
 // WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in
 // which hosts that this catalog has never known join again, and may show that its disks were old.
 func (v *View) WordResumes(set identity.Set, d settings.Deadline) bool {
-	return v.Generation.WordSuspended() && v.Phase == Complete && v.ScanAge > d.Grace() && !v.WantsWord(set)
+	return v.Generation.WordSuspended() && v.Phase == Complete && v.ScanAge > d.Grace() && !v.LacksEvidence(set)
 }

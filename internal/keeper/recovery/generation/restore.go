@@ -46,7 +46,8 @@ func (s *Service) declareRestore(ctx context.Context) error {
 // hasJoinedSoundCatalog reports whether other keepers are at work on a catalog that was never lost, and that its hosts have confirmed since
 // it last started. Nothing of this keeper's disk has then gone into it.
 func (s *Service) hasJoinedSoundCatalog() bool {
-	return s.Catalog.Generation().State() == belief.Sound && len(s.Catalog.Keepers()) > 1
+	g := s.Catalog.Generation()
+	return (g.State() == belief.Sound || g.NeverLost() && g.SuspendedByRemoval()) && len(s.Catalog.Keepers()) > 1
 }
 
 // ErrNeedlessRestore ends a keeper that would have a sound catalog count as lost.
