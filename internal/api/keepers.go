@@ -88,6 +88,11 @@ func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
 		return Welcome{}, err
 	}
 	k.adopt(welcome.Set, welcome.Overruled...)
+	k.take(welcome)
+	return welcome, nil
+}
+
+func (k *Keepers) take(welcome Welcome) {
 	k.Learn(welcome.Keepers, welcome.Resting...)
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -95,7 +100,6 @@ func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
 	if len(welcome.Keepers) > 0 { // else the keeper is still starting
 		k.expires = time.Now().Add(welcomeTTL)
 	}
-	return welcome, nil
 }
 
 // adopt ignores a set that the network's key did not sign. The one held still stands.
@@ -132,6 +136,9 @@ func (k *Keepers) Learn(live []rpc.Peer, resting ...rpc.Peer) (learned []rpc.Pee
 	}
 	return slices.Concat(k.live, k.idle)
 }
+
+// Learned returns what [Keepers.Learn] last did.
+func (k *Keepers) Learned() []rpc.Peer { return k.Learn(nil) }
 
 // Failed puts a keeper last for a while, and has the next [Keepers.Welcome]
 // ask who is still working.

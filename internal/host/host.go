@@ -52,6 +52,7 @@ type Config struct {
 	Addr    string // where others can reach it, unless Locate is set
 	Region  string
 	Keepers []rpc.Peer // any one of them can name the rest
+	Hosts   []rpc.Peer // from its invitation, to ask for the keepers if none of those answers
 
 	Space    int64      // most bytes of disk to use; zero for no limit
 	DiskID   uint32     // see [disk.ID]; zero if no other host can be on its disk

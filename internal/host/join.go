@@ -92,7 +92,7 @@ func (h *Host) askForSet(ctx context.Context) {
 		}
 		asking, cancel := context.WithTimeout(ctx, h.stallTimeout())
 		if welcome, err := api.Hello.Do(asking, h.client, keeper, rpc.None{}); err == nil {
-			h.learn(welcome.Set, welcome.Keepers)
+			h.learnWelcome(welcome)
 		}
 		cancel()
 	}
@@ -114,6 +114,7 @@ func (h *Host) keeperToAsk() (rpc.Peer, bool) {
 // join tries until it succeeds. It returns false if ctx ends first. It waits longer after a try
 // that was slow or was refused as busy, since the keepers may be overloaded by other hosts' joins.
 func (h *Host) join(ctx context.Context, rankKey []byte) bool {
+	searchAt := time.Now().Add(rejoinAfter * h.deadline().Beat())
 	for wait, overloads := firstRetry, 0; ; {
 		began := time.Now()
 		address, err := h.joinOnce(ctx, rankKey)
@@ -123,7 +124,12 @@ func (h *Host) join(ctx context.Context, rankKey []byte) bool {
 		} else if ctx.Err() == nil {
 			h.reportProblem(err)
 		}
-		if time.Since(began) > h.deadline().Beat() || rpc.CodeOf(err) == rpc.Busy {
+		slow := time.Since(began) > h.deadline().Beat()
+		if time.Now().After(searchAt) && (errors.Is(err, api.ErrNoKeeper) || slow) {
+			h.searchForKeepers(ctx)
+			searchAt = time.Now().Add(h.deadline().Grace())
+		}
+		if slow || rpc.CodeOf(err) == rpc.Busy {
 			wait, overloads = max(wait, h.backOff(h.deadline().Prompt(), overloads)), overloads+1
 		}
 		// A busy keeper may be recording the host, and has a connection to it. Otherwise a new order gets past silent keepers.
@@ -170,7 +176,7 @@ func (h *Host) joinOnce(ctx context.Context, rankKey []byte) (nat.Address, error
 	} else if err != nil {
 		return address, err
 	}
-	h.learn(welcome.Set, welcome.Keepers)
+	h.learnWelcome(welcome)
 	h.contact.mu.Lock()
 	defer h.contact.mu.Unlock()
 	unfit := unfitAddress(welcome, address)

@@ -83,7 +83,7 @@ func (n *Network) isUndoneBy(theirs identity.Set) bool {
 // sameChoices reports whether two sets differ only in what follows from their history, or from the keepers' addresses.
 func sameChoices(a, b identity.Set) bool {
 	a.Number, a.EarlierCodes, a.Addrs, a.Former, a.SameMembers, a.Scope = b.Number, b.EarlierCodes, b.Addrs, b.Former, b.SameMembers, b.Scope
-	a.Epoch = b.Epoch
+	a.Epoch, a.OtherAddrs = b.Epoch, b.OtherAddrs
 	return bytes.Equal(codec.MustMarshal(a), codec.MustMarshal(b))
 }
 

@@ -21,6 +21,17 @@ func (n *Network) Hosts(ctx context.Context) (hosts []api.HostReport, _ error) {
 	return hosts, err
 }
 
+// HostsIfRunning is [Network.Hosts] for a command that also works before the keepers have started. It asks once, and returns none if that fails.
+func (n *Network) HostsIfRunning(ctx context.Context) []api.HostReport {
+	if !n.askForSet(ctx, 0).hasSet() {
+		return nil
+	}
+	client := rpc.NewClient(n.self, rpc.ClientOptions{})
+	defer client.Close()
+	report, _ := api.Ask(ctx, api.NewKeepers(client, n.Invitation().Keepers), api.Status, rpc.None{})
+	return report.Hosts
+}
+
 // Census counts the hosts that can take a seat, and says what they are too few or too full for.
 type Census struct {
 	Invited      int `json:"hosts_invited"`

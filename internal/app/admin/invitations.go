@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
@@ -78,7 +79,8 @@ func (n *Network) hasInvitation(name string) bool {
 
 // AddInvitation makes a private invitation, and writes its file. The keepers need not be told.
 // The name of a revoked invitation may be used again, and gives another key.
-func (n *Network) AddInvitation(name string) (PrivateInvitation, error) {
+// The swarm's hosts show the invitations that only another copy of the folder has made.
+func (n *Network) AddInvitation(name string, hosts ...api.HostReport) (PrivateInvitation, error) {
 	if all := n.record.Invitations; n.resumed && n.hasInvitation(name) && all[len(all)-1].Name == name {
 		return n.FindInvitation(name)
 	} else if n.hasInvitation(name) {
@@ -91,7 +93,7 @@ func (n *Network) AddInvitation(name string) (PrivateInvitation, error) {
 	}
 	if err := identity.CheckInvitationName(name); err != nil {
 		return PrivateInvitation{}, usagef("%v", err)
-	} else if err := n.checkSidesChosen(); err != nil {
+	} else if err := n.checkSidesChosen(hosts); err != nil {
 		return PrivateInvitation{}, err
 	}
 	v, err := n.recordInvitation(name)

@@ -67,6 +67,9 @@ func (n *Network) signAfter(number uint64) {
 	set.Number, set.Epoch = number+1, n.nextEpoch(n.currentSet(), set)
 	n.record.noteFormer(n.currentSet(), set)
 	set.Addrs, set.Former = n.record.describeFormer()
+	for _, k := range n.record.Keepers[len(set.Addrs):] {
+		set.OtherAddrs = append(set.OtherAddrs, k.Addr)
+	}
 	set.SameMembers = number > 0 && len(set.Former) == 0 && !n.currentSet().MayHaveHadOtherMembers()
 	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
 }

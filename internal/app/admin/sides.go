@@ -152,8 +152,8 @@ func (n *Network) SetSides(sides identity.Sides) error {
 
 // checkSidesChosen fails if one more invitation would be the third of a network that has no sides only because it began with one.
 // With three, an admin may well take it that no one of them can destroy a file.
-func (n *Network) checkSidesChosen() error {
-	if n.record.NoSides && !n.record.SidesChosen && len(n.inForce(nil)) >= 2 {
+func (n *Network) checkSidesChosen(hosts []api.HostReport) error {
+	if n.record.NoSides && !n.record.SidesChosen && len(n.inForce(hosts)) >= 2 {
 		return usagef("before a third invitation, say whether sides are to keep each from taking a file: see `holdfast invitation sides --dir %s`. "+
 			"To go without them for now, give `invitation add` --no-sides", n.dir)
 	}

@@ -115,12 +115,12 @@ func (s *survey) obeys(keeper identity.ID) bool {
 	return s.welcomes[keeper].Set.Equal(s.newest.SignedSet())
 }
 
-// addrOf returns a keeper's address, if any is known. A set has only those of present and former members, so for
+// addrOf returns a keeper's address, if any is known. A set from before release 0.2.0 has only those of present and former members, so for
 // other keepers that are new to the folder it takes the word of a keeper of the set, and that of members first.
 func (s *survey) addrOf(id identity.ID) string {
 	set := s.newest.Set()
-	if i := slices.Index(set.Keepers, id); i < len(set.Addrs) {
-		return set.Addrs[i]
+	if addr := set.AddrOf(id); addr != "" {
+		return addr
 	}
 	known := s.n.Invitation().Keepers
 	for _, keeper := range set.Keepers {

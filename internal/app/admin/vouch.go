@@ -90,7 +90,7 @@ func (n *Network) InviteHosts(ctx context.Context, req InviteRequest) (guests []
 	}
 	hosts, err := n.Hosts(ctx)
 	if err == nil && !n.hasInvitation(req.Name) {
-		_, err = n.AddInvitation(req.Name)
+		_, err = n.AddInvitation(req.Name, hosts...)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -189,11 +190,36 @@ func TestACopyTakesNoSetThatUndoesItsOwnChange(t *testing.T) {
 	}
 }
 
-func TestACopyTakesNoSetWithAKeeperWhoseAddressIsUnknown(t *testing.T) {
+// B5046. No keeper tells of one that does not run.
+func TestAnOlderCopyRemovesALaterKeeperThatIsDown(t *testing.T) {
 	n := newTestNetwork(t)
 	older := n.copy()
 	n.run(n.dir, "keeper add 127.0.0.1:1")
-	if _, err := runIn(t, older, "code rs"); rpc.CodeOf(err) != rpc.Usage || !strings.Contains(err.Error(), n.trust.Set().Keepers[1].Short()) {
+	if n.run(older, "keeper remove 127.0.0.1:1"); n.trust.Set().Number != 3 || len(n.trust.Set().Keepers) != 1 {
+		t.Errorf("the swarm has %+v", n.trust.Set())
+	}
+}
+
+// Sets from before release 0.2.0 have no address for a plain keeper.
+func TestACopyTakesNoSetWithAKeeperWhoseAddressIsUnknown(t *testing.T) {
+	n := newTestNetwork(t)
+	key, err := config.LoadKey(n.dir)
+	n.check(err)
+	set := n.trust.Set()
+	set.Number, set.Keepers, set.OtherAddrs = 2, append(slices.Clone(set.Keepers), identity.ID{1}), nil
+	_, err = n.trust.Adopt(identity.SignSet(key, set))
+	n.check(err)
+	if _, err := runIn(t, n.dir, "code rs"); rpc.CodeOf(err) != rpc.Usage || !strings.Contains(err.Error(), n.trust.Set().Keepers[1].Short()) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+// B5046.
+func TestAnOlderCopyCountsTheInvitationsThatOnlyTheKeepersKnow(t *testing.T) {
+	n := newTestNetwork(t)
+	older := n.copy()
+	n.withHosts(map[string]int{"default": 1, "university": 1})
+	if _, err := runIn(t, older, "invitation add lab"); rpc.CodeOf(err) != rpc.Usage || !strings.Contains(err.Error(), "third invitation") {
 		t.Errorf("it gave %v", err)
 	}
 }

@@ -132,7 +132,6 @@ func takeInvitation(settings *config.Host, invitation string) (identity.Invitati
 	if len(settings.Keepers) > 0 && invited.Network != settings.Network {
 		return nil, fmt.Errorf("this folder is for network %s and the invitation is to %s: choose another --dir", settings.Network.Short(), invited.Network.Short())
 	}
-	invited.Hosts = nil // Only readers need them.
 	settings.Invitation = invited
 	return secret, nil
 }
@@ -171,7 +170,7 @@ func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host
 	}
 	folder := volunteer.Folder(dir)
 	cfg := host.Config{
-		DataDir: config.DataDir(dir), FS: data, Region: settings.Region, Keepers: settings.Keepers,
+		DataDir: config.DataDir(dir), FS: data, Region: settings.Region, Keepers: settings.Keepers, Hosts: settings.Hosts,
 		Space: int64(settings.Space), Traffic: int64(settings.Traffic), Disk: int64(settings.DiskSpeed), Leaving: folder.Leaving, Log: log,
 		Up: cmp.Or(settings.Up, settings.Link).BytesPerSecond(), Down: cmp.Or(settings.Down, settings.Link).BytesPerSecond(),
 	}

@@ -55,7 +55,7 @@ see ` + "`holdfast invitation sides`" + `. A new invitation is on the first side
 				return err
 			}
 		}
-		v, err := network.AddInvitation(args[0])
+		v, err := network.AddInvitation(args[0], network.HostsIfRunning(cmd.Context())...)
 		if err != nil {
 			return err
 		}

@@ -46,6 +46,7 @@ type Core struct {
 	end        context.CancelFunc
 	directory  *directory // nil without a config file
 	background backgroundCalls
+	search     keeperSearch
 	received   atomic.Int64
 	compared   atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// directory remembers the newest set, the working keepers and some hosts in a file beside the
+// directory remembers the newest set, its keepers and some hosts in a file beside the
 // config, so that a config outlives all the keepers that it names, and a removed
 // one stays removed. There is no file until there is something to add to the
 // config, and a client can do without.
@@ -31,21 +31,12 @@ func openDirectory(configPath string, cfg config.Invitation) (*directory, config
 	return &directory{configPath: configPath, known: learned}, learned
 }
 
-// note writes down a set and the working keepers, if the set or any of them is new.
-// The list never gets shorter, as the first keeper to be back after an outage knows
-// only of itself.
-func (d *directory) note(set identity.SignedSet, working []rpc.Peer) {
-	if d == nil {
-		return
-	}
+// note writes down a set and all the keepers of it that the client has heard of, if the set or any of those is new.
+func (d *directory) note(set identity.SignedSet, keepers []rpc.Peer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	known := d.known.Keepers
-	if slices.ContainsFunc(working, func(p rpc.Peer) bool { return !slices.Contains(known, p) }) {
-		absent := slices.DeleteFunc(slices.Clone(known), func(old rpc.Peer) bool {
-			return slices.ContainsFunc(working, func(p rpc.Peer) bool { return p.ID == old.ID })
-		})
-		d.known.Keepers = slices.Concat(working, absent[:min(len(absent), max(0, len(known)-len(working)))])
+	if slices.ContainsFunc(keepers, func(p rpc.Peer) bool { return !slices.Contains(d.known.Keepers, p) }) {
+		d.known.Keepers = keepers
 	} else if set.Equal(d.known.Set) {
 		return
 	}

@@ -11,10 +11,8 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	. "github.com/ferrowood/holdfast/internal/client/clienttest"
-	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -42,22 +40,6 @@ func TestAConfigOutlivesTheKeepersThatItNames(t *testing.T) {
 		greet("with the first keeper")
 		first.Stop()
 		greet("without it")
-	})
-}
-
-func TestOneNewKeeperDoesNotDisplaceAllThatAreKnown(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		path, keepers := filepath.Join(t.TempDir(), "reader.toml"), make([]rpc.Peer, 4)
-		for i := range keepers {
-			keepers[i] = rpc.Peer{ID: identity.ID{byte(1 + i)}, Addr: "keeper.test:1"}
-		}
-		s := NewSwarm(t, 0, 0)
-		d, _ := core.OpenDirectory(path, s.Invitation())
-		d.Note(s.Set, keepers[1:])
-		d.Note(s.Set, keepers[:1])
-		if _, saved := core.OpenDirectory(path, s.Invitation()); !slices.Equal(saved.Keepers, keepers[:3]) {
-			t.Errorf("the file has %v", saved)
-		}
 	})
 }
 

@@ -1,16 +1,6 @@
 package core
 
-import (
-	"time"
+import "time"
 
-	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/rpc"
-)
-
-// These are for the tests that need a swarm, which must be outside the package.
-
-var OpenDirectory = openDirectory
-
-func (d *directory) Note(set identity.SignedSet, working []rpc.Peer) { d.note(set, working) }
-
+// Flush is for the tests that need a swarm, which must be outside the package.
 func (c *Core) Flush(within time.Duration) { c.background.flush(within) }

@@ -72,18 +72,23 @@ func Ask[Req, Reply any](ctx context.Context, c *Core, call rpc.Call[Req, Reply]
 	}
 }
 
-// Welcome returns the newest signed set, having lately asked a keeper for it.
+// Welcome returns the newest signed set, having lately asked a keeper for it. If none that the client knows answers, it searches for others.
 func (c *Core) Welcome(ctx context.Context) (identity.Set, error) {
 	c.compareSets()
 	c.Seeds.refresh()
 	ctx, cancel := context.WithTimeout(ctx, c.Timing().Answer)
 	defer cancel()
-	w, err := c.Keepers.Welcome(ctx)
-	if err != nil {
+	if err := c.greet(ctx); err != nil {
 		return identity.Set{}, err
 	}
-	c.directory.note(c.Trust().SignedSet(), w.Keepers)
+	c.saveKeepers()
 	return c.Trust().Set(), nil
+}
+
+func (c *Core) saveKeepers() {
+	if c.directory != nil {
+		c.directory.note(c.Trust().SignedSet(), c.Keepers.Learned())
+	}
 }
 
 // WelcomeInBackground is for a reader, which would otherwise never hear of new keepers. Without a config file it does nothing.
@@ -104,7 +109,7 @@ func (c *Core) compareSets() {
 		ctx, cancel := context.WithTimeout(c.Life, c.Timing().Answer)
 		defer cancel()
 		if c.Keepers.AskAnother(ctx); ctx.Err() == nil {
-			c.directory.note(c.Trust().SignedSet(), nil)
+			c.saveKeepers()
 		}
 	}()
 }

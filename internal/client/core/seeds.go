@@ -34,13 +34,7 @@ type Seeds struct {
 const rereadInterval = time.Second
 
 func newSeeds(c *Core, o Options, keepers []rpc.Peer) *Seeds {
-	s := &Seeds{core: c, off: o.KeepersOnly, Given: o.Hosts, keeperScope: rpc.Internet}
-	for _, keeper := range keepers {
-		if at, err := netip.ParseAddrPort(keeper.Addr); err == nil {
-			s.keeperScope = min(s.keeperScope, rpc.ScopeOf(at.Addr()))
-		}
-	}
-	return s
+	return &Seeds{core: c, off: o.KeepersOnly, Given: o.Hosts, keeperScope: api.ScopeOfKeepers(keepers)}
 }
 
 // Known returns the seeds whose keys are known.
@@ -119,19 +113,11 @@ func (s *Seeds) refresh() {
 	})
 }
 
-// searchInterval is the pause between two searches for keepers through hosts.
-const searchInterval = 10 * time.Second
-
-// FollowHosts keeps up the lists of keepers and seeds until the client is closed. While no keeper that it knows answers, it asks hosts for others.
+// FollowHosts keeps up the lists of keepers and seeds until the client is closed.
 func (c *Core) FollowHosts() {
 	go func() {
-		searched := time.Now()
 		for c.Seeds.refresh(); pause.For(c.Life, time.Second); {
 			_, _ = c.Welcome(c.Life) // It asks only for a list that is due. If no keeper answers, both stand.
-			if time.Since(searched) >= searchInterval && !c.Keepers.InTouch() && !c.Seeds.off {
-				c.Keepers.FindThrough(c.Life, c.Seeds.Known(), c.Seeds.MinScope(netip.Addr{}), c.LookupTime())
-				searched = time.Now()
-			}
 		}
 	}()
 }

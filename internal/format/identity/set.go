@@ -31,6 +31,8 @@ type Set struct {
 	// Addrs are those of the first Keepers, as far as any is or was a member.
 	Addrs  []string        `cbor:"9,keyasint,omitempty"`
 	Former []FormerMembers `cbor:"10,keyasint,omitempty"`
+	// OtherAddrs are those of the Keepers that Addrs leaves out, so that whoever has the set can find every keeper. Sets from before release 0.2.0 have none.
+	OtherAddrs []string `cbor:"14,keyasint,omitempty"`
 	// SameMembers means that a later set, and all before it, have the first set's members. An empty Former
 	// does not show that, since release 0.1.0 recorded no change.
 	SameMembers bool `cbor:"11,keyasint,omitempty"`
@@ -46,6 +48,14 @@ type Set struct {
 	PartSize int64 `cbor:"50,keyasint,omitempty"`
 	// Epoch, unless it is zero, lets sums stand for most routine proofs.
 	Epoch Epoch `cbor:"76,keyasint,omitzero"`
+}
+
+// AddrOf returns the address that the set gives for a keeper, if any.
+func (s Set) AddrOf(keeper ID) string {
+	if i, addrs := slices.Index(s.Keepers, keeper), slices.Concat(s.Addrs, s.OtherAddrs); i >= 0 && i < len(addrs) {
+		return addrs[i]
+	}
+	return ""
 }
 
 // FormerMembers are the members that a network had before some change.
@@ -137,6 +147,9 @@ func (s SignedSet) Open(network Network) (Set, error) {
 	lacksAddr := func(f FormerMembers) bool { return len(f.Left) > 0 && slices.Max(f.Left) >= uint(len(set.Addrs)) }
 	if n := len(set.Addrs); n > len(set.Keepers) || n > 0 && n < set.Members || slices.ContainsFunc(set.Former, lacksAddr) {
 		return Set{}, errors.New("a set's addresses do not match its present and former members")
+	}
+	if n := len(set.OtherAddrs); n > 0 && len(set.Addrs)+n != len(set.Keepers) {
+		return Set{}, errors.New("a set's addresses do not match its keepers")
 	}
 	if len(set.RevokedInvitations) > MaxRevokedInvitations || !slices.IsSorted(set.RevokedInvitations) {
 		return Set{}, fmt.Errorf("a set lists at most %d revoked invitations, in rising order", MaxRevokedInvitations)
