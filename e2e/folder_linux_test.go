@@ -22,7 +22,7 @@ import (
 // Moving a folder away, and leaving an empty one in its place, is what unmounting does to a path.
 func TestANodeWhoseFolderGoesWritesNothingAndExits(t *testing.T) {
 	t.Parallel()
-	root, port := t.TempDir(), freePorts(5)
+	root, port := t.TempDir(), freePorts(10)
 	admin := filepath.Join(root, "network")
 	want(t, done, "init", "--dir", admin, loopback(port))
 	invitation := filepath.Join(admin, "invitation.txt")
@@ -32,7 +32,7 @@ func TestANodeWhoseFolderGoesWritesNothingAndExits(t *testing.T) {
 	}{
 		{"keeper listening", []string{"keeper", "--dir", filepath.Join(admin, "keeper-1")}},
 		{"host listening", []string{"host", "--dir", filepath.Join(root, "host"), "--join", invitation, "--listen", loopback(port + 3)}},
-		{"host started", []string{"host", "--dir", filepath.Join(root, "hosts"), "--join", invitation, "--listen", loopback(port + 4), "--count", "1"}},
+		{"host started", []string{"host", "--dir", filepath.Join(root, "hosts"), "--join", invitation, "--listen", loopback(port + 4), "--count", "6"}},
 	} {
 		dir := node.args[2]
 		process, log := startLogged(t, node.args...)
@@ -41,11 +41,7 @@ func TestANodeWhoseFolderGoesWritesNothingAndExits(t *testing.T) {
 		if process.Wait(); process.ProcessState.ExitCode() != failed || !strings.Contains(log.String(), "the folder has gone") {
 			t.Errorf("%s: %v\n%s", dir, process.ProcessState, log)
 		}
-		pattern := "*"
-		if node.args[0] == "keeper" {
-			pattern = "data/[^e]*" // Its etcd goes by paths, and may still have been making its folder.
-		}
-		if written, _ := filepath.Glob(filepath.Join(dir, pattern)); len(written) > 0 {
+		if written, _ := filepath.Glob(filepath.Join(dir, "*")); len(written) > 0 {
 			t.Errorf("%s now has %v", dir, written)
 		}
 	}
@@ -100,8 +96,12 @@ func TestHostsThatAreStartedApartOfferTheirDisksRoomOnce(t *testing.T) {
 
 // startLogged starts a command that is stopped when the test ends, or has waited too long.
 func startLogged(t *testing.T, args ...string) (*exec.Cmd, *lockedText) {
+	return startProgram(t, holdfast, args...)
+}
+
+func startProgram(t *testing.T, program string, args ...string) (*exec.Cmd, *lockedText) {
 	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
-	cmd, log := exec.CommandContext(ctx, holdfast, args...), new(lockedText)
+	cmd, log := exec.CommandContext(ctx, program, args...), new(lockedText)
 	cmd.Stderr, cmd.Cancel = log, func() error { return cmd.Process.Signal(unix.SIGTERM) }
 	check(t, cmd.Start())
 	t.Cleanup(func() { cancel(); cmd.Wait() })

@@ -21,7 +21,7 @@ func TestTheImageMakesNoHostInAnEmptyVolume(t *testing.T) {
 	volume, mounts := t.TempDir(), disk.Mounts{Notes: t.TempDir()}
 	folders := []string{volume, filepath.Join(volume, "hosts", "one")}
 	for _, dir := range folders {
-		if makeFolder(dir, mounts) == nil {
+		if makeFolder(dir, dir, mounts) == nil {
 			t.Fatalf("a host was made in %s", dir)
 		}
 	}
@@ -29,7 +29,7 @@ func TestTheImageMakesNoHostInAnEmptyVolume(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, dir := range folders {
-		if err := makeFolder(dir, mounts); err != nil {
+		if err := makeFolder(dir, dir, mounts); err != nil {
 			t.Error(err)
 		}
 	}

@@ -23,7 +23,7 @@ var errUnmounted = errors.New("no disk is mounted")
 
 // inFolder runs a node in its folder, which it locks but never makes. The node does not
 // start while its disk is not mounted. If the folder goes or is replaced, the node is stopped with an
-// error, so that whatever supervises it starts it again.
+// error, so that whatever supervises it starts it again. The node must write only through data, or below [disk.Pinned.Parent].
 func inFolder(ctx context.Context, dir string, network identity.Network, log *slog.Logger, run func(_ context.Context, data *disk.Pinned) error) error {
 	mounts := mountsOf(network)
 	if err := checkMounted(dir, mounts); err != nil {
@@ -46,7 +46,7 @@ func inFolder(ctx context.Context, dir string, network identity.Network, log *sl
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	stampSoon(ctx, disk.Existing(dir), log)
+	stampSoon(ctx, disk.Existing(data.Parent()), log)
 	go func() {
 		for pause.For(ctx, folderCheckInterval) && data.Check() == nil {
 		}
@@ -56,7 +56,7 @@ func inFolder(ctx context.Context, dir string, network identity.Network, log *sl
 	if gone := data.Check(); gone != nil {
 		return folderGone(dir, gone)
 	}
-	return err
+	return disk.ShownError(err)
 }
 
 // stampSoon stamps a folder now, or else when it can. A node on a full or read-only disk can still serve, and must start.
@@ -85,8 +85,8 @@ func checkMounted(dir string, mounts disk.Mounts) error {
 	return nil
 }
 
-// makeFolder makes a new node's folder, unless a disk that it needs is missing.
-func makeFolder(dir string, mounts disk.Mounts) error {
+// makeFolder makes a new node's folder, unless a disk that it needs is missing. It writes by the second of two paths to it.
+func makeFolder(dir, pinned string, mounts disk.Mounts) error {
 	if err := checkMounted(dir, mounts); err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func makeFolder(dir string, mounts disk.Mounts) error {
 		return fmt.Errorf("%s is in an empty volume, which Docker may have made in place of a missing disk: mount the disk, and start again. "+
 			"For a new host, put its invitation or any other file in the volume, or set %s=allow", dir, emptyDirVariable)
 	}
-	if err := config.MakeDir(dir); err != nil {
+	if err := config.MakeDir(pinned); err != nil {
 		return fmt.Errorf("%w; choose a --dir that you can write to", err)
 	}
 	return nil

@@ -34,7 +34,7 @@ func TestANodeDoesNotStartWithoutItsDisk(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = makeFolder(dir, mounts)
+		err = makeFolder(dir, dir, mounts)
 		if _, missing := os.Stat(dir); errors.Is(err, errUnmounted) != c.refused || (missing != nil) != (c.refused && c.files == nil) {
 			t.Errorf("%s: got %v, and then %v", c.name, err, missing)
 		}

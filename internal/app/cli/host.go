@@ -79,7 +79,7 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 			return usagef("%v", err)
 		}
 		if isNew {
-			if err := makeFolder(*dir, mountsOf(settings.Network)); err != nil {
+			if err := makeFolder(*dir, *dir, mountsOf(settings.Network)); err != nil {
 				return err
 			}
 		}
@@ -154,9 +154,9 @@ func completeHost(settings *config.Host) error {
 func runHostFolder(ctx context.Context, dir string, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) error {
 	return inFolder(ctx, dir, settings.Network, log, func(ctx context.Context, data *disk.Pinned) error {
 		if settings.Count > 0 {
-			return runHosts(ctx, dir, settings, secret, log)
+			return runHosts(ctx, dir, data, settings, secret, log)
 		}
-		return runHost(ctx, dir, data, settings, secret, log)
+		return runHost(ctx, data.Parent(), data, settings, secret, log)
 	})
 }
 

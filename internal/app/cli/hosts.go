@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/app/fleet"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -20,8 +21,8 @@ const restartInterval = 5 * time.Second
 
 // runHosts runs a process for each of a folder's hosts, for as long as any is left. Each may have a disk of its own, so one
 // that fails or is killed holds up no other, and is started again once its disk is there. One that was asked to stop stays so.
-func runHosts(ctx context.Context, dir string, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) error {
-	saved, err := saveHost(dir, settings, log)
+func runHosts(ctx context.Context, dir string, data *disk.Pinned, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) error {
+	saved, err := saveHost(data.Parent(), settings, log)
 	if err != nil {
 		return err
 	}
@@ -30,7 +31,7 @@ func runHosts(ctx context.Context, dir string, settings config.Host, secret iden
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if !saved { // The next start writes the folder's settings over those of its hosts.
-		beside.Go(func() { saveHostLater(ctx, dir, settings) })
+		beside.Go(func() { saveHostLater(ctx, data.Parent(), settings) })
 	}
 	processes := fleet.New(log)
 	defer processes.Stop()
@@ -41,7 +42,7 @@ func runHosts(ctx context.Context, dir string, settings config.Host, secret iden
 		if err != nil {
 			return err
 		}
-		h := &childHost{dir: config.NthDir(dir, i), settings: nth, secret: secret, fleet: processes, log: log}
+		h := &childHost{dir: config.NthDir(dir, i), pinned: config.NthDir(data.Parent(), i), parent: data, settings: nth, secret: secret, fleet: processes, log: log}
 		if !slices.Contains(dirs, h.dir) {
 			log.Info("this host has left; for a new one in its place, delete the note and start again", "note", leftNote(h.dir))
 			continue
@@ -70,6 +71,8 @@ func runHosts(ctx context.Context, dir string, settings config.Host, secret iden
 // childHost is one of a folder's hosts.
 type childHost struct {
 	dir      string
+	pinned   string // the same folder, by a path that stays on the parent's disk
+	parent   *disk.Pinned
 	settings config.Host
 	secret   identity.InvitationSecret // of the private invitation that this run was given, if any
 	fleet    *fleet.Fleet
@@ -111,18 +114,20 @@ func (h *childHost) start() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := makeFolder(h.dir, mountsOf(h.settings.Network)); err != nil {
+	if err := h.parent.Check(); err != nil {
+		return err
+	} else if err := makeFolder(h.dir, h.pinned, mountsOf(h.settings.Network)); err != nil {
 		return err
 	}
 	command := append([]string{holdfast, "host", "--dir", h.dir}, logFlags(h.log)...)
-	if saved, err := saveHost(h.dir, h.settings, h.log); err != nil {
+	if saved, err := saveHost(h.pinned, h.settings, h.log); err != nil {
 		return err
 	} else if !saved {
 		h.log.Warn("this host starts with the flags that it had before, except for --space", "dir", h.dir)
 		command = append(command, "--space", h.settings.Space.String())
 	}
-	inviteFolder(h.dir, h.settings.Network, h.secret, h.log)
-	process, err := h.fleet.Start(h.dir, command, fleet.FewThreads)
+	inviteFolder(h.pinned, h.settings.Network, h.secret, h.log)
+	process, err := h.fleet.Start(h.pinned, command, fleet.FewThreads)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowood/holdfast/internal/app/fleet"
 	"github.com/ferrowood/holdfast/internal/app/metrics"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -92,7 +93,7 @@ func saveMembers(ctx context.Context, dir string, set identity.SignedSet, log *s
 // restartKeeper replaces this process with a new run of its command, and returns only if it
 // cannot, as on Windows. A restore has been noted on the keeper's disk, and counts once.
 func restartKeeper(restored bool) error {
-	program, err := os.Executable()
+	program, err := fleet.OwnProgram()
 	if err != nil {
 		return err
 	}
@@ -130,7 +131,8 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored
 		stampSoon(ctx, data, log)
 		data.Require(keeper.EtcdDir) // Etcd would go on confirming writes to files that have been deleted.
 		cfg.FS, cfg.IndexFS = data, data.Sub(filepath.Base(disk.SoundPath(filepath.Join(cfg.DataDir, keeper.IndexDir))))
-		return serveKeeper(ctx, dir, cfg, settings, metricsAddr, log)
+		cfg.DataDir = data.Path() // Etcd goes by paths.
+		return serveKeeper(ctx, data.Parent(), cfg, settings, metricsAddr, log)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/app/metrics"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 	"github.com/ferrowood/holdfast/internal/system/logpipe"
 )
@@ -62,13 +63,23 @@ func (f *logFormat) Set(text string) error {
 func newLog(cmd *cobra.Command) *slog.Logger {
 	var level slog.Level
 	level.UnmarshalText([]byte(os.Getenv("HOLDFAST_LOG")))
-	out, options := logpipe.New(cmd.ErrOrStderr()), &slog.HandlerOptions{Level: level}
+	out, options := logpipe.New(cmd.ErrOrStderr()), &slog.HandlerOptions{Level: level, ReplaceAttr: showPaths}
 	log := slog.New(slog.NewTextHandler(out, options))
 	if wantsJSON(cmd) || cmd.Flag("log").Value.String() == "json" {
 		log = slog.New(slog.NewJSONHandler(out, options))
 	}
 	guard.SetLog(log)
 	return log
+}
+
+// showPaths keeps the paths of [disk.Hold] out of the log.
+func showPaths(_ []string, attr slog.Attr) slog.Attr {
+	if attr.Value.Kind() == slog.KindString {
+		return slog.String(attr.Key, disk.Shown(attr.Value.String()))
+	} else if err, ok := attr.Value.Any().(error); ok {
+		return slog.Any(attr.Key, disk.ShownError(err))
+	}
+	return attr
 }
 
 // logFlags has a child process write its log as log does.

@@ -50,6 +50,9 @@ func New(log *slog.Logger) *Fleet { return &Fleet{log: log} }
 // to this process's own if that cannot be opened. On Linux it dies with this process.
 func (f *Fleet) Start(dir string, argv []string, env ...string) (*Process, error) {
 	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), logFile: filepath.Join(dir, "log"), exited: make(chan struct{})}
+	if self, _ := os.Executable(); argv[0] == self {
+		p.cmd.Path, p.cmd.Err = OwnProgram()
+	}
 	out, err := os.OpenFile(p.logFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		f.log.Warn("a node's log cannot be written, so its lines come here", "error", err)

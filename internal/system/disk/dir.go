@@ -23,6 +23,19 @@ type dir struct {
 	path string
 	mode int
 	base string // if set, this folder or one above it, which is never made
+	held string // if set, [Hold] of base, in which alone folders are made
+}
+
+// make makes the folder, and those between it and its base.
+func (d dir) make() error {
+	if d.held == "" {
+		return makeBelow(d.base, d.path)
+	}
+	below, err := filepath.Rel(d.base, d.path)
+	if err != nil {
+		return err
+	}
+	return ShownError(makeBelow(d.held, filepath.Join(d.held, below)))
 }
 
 func (d dir) join(name string) string { return filepath.Join(d.path, name) }
@@ -40,7 +53,7 @@ func (d dir) Open(name string) (File, error) {
 }
 
 func (d dir) Create(name string) (File, error) {
-	if err := makeBelow(d.base, d.path); err != nil {
+	if err := d.make(); err != nil {
 		return nil, err
 	}
 	f, err := d.open(name, d.mode|os.O_CREATE|os.O_TRUNC)
@@ -106,7 +119,7 @@ func (d dir) Remove(name string) error     { return os.Remove(d.join(name)) }
 func (d dir) Sync() error                  { return SyncDir(d.path) }
 
 func (d dir) Free() (int64, error) {
-	if err := makeBelow(d.base, d.path); err != nil {
+	if err := d.make(); err != nil {
 		return 0, err
 	}
 	return freeSpace(d.path)

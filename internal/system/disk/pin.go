@@ -37,7 +37,7 @@ type pin struct {
 // Pin returns the folder at path, for as long as it is on the disk that it is on now and anchor
 // names the same file. The caller must keep that file open, so that no other can take its identity.
 func Pin(path, anchor string) (_ *Pinned, err error) {
-	p := &Pinned{dir: dir{path: path, mode: os.O_RDWR, base: filepath.Dir(path)}, pin: &pin{path: path, anchor: anchor}}
+	p := &Pinned{dir: dir{path: path, mode: os.O_RDWR, base: filepath.Dir(path), held: Hold(filepath.Dir(path))}, pin: &pin{path: path, anchor: anchor}}
 	if p.anchorInfo, err = os.Stat(anchor); err != nil {
 		return nil, err
 	}
@@ -49,7 +49,16 @@ func Pin(path, anchor string) (_ *Pinned, err error) {
 
 // Sub returns a folder in this one, which goes when this one does.
 func (p *Pinned) Sub(name string) *Pinned {
-	return &Pinned{dir{path: p.dir.join(name), mode: os.O_RDWR, base: p.dir.base}, p.pin}
+	return &Pinned{dir{path: p.dir.join(name), mode: os.O_RDWR, base: p.dir.base, held: p.dir.held}, p.pin}
+}
+
+// Parent returns [Hold] of the folder above this one.
+func (p *Pinned) Parent() string { return p.dir.held }
+
+// Path returns [Hold] of this folder, for code that takes a path and no [FS].
+func (p *Pinned) Path() string {
+	_ = p.checked(p.dir.make) // Whoever uses the path meets the error.
+	return Hold(filepath.Join(p.dir.held, filepath.Base(p.path)))
 }
 
 // Require makes the folder count as gone if a folder in it goes, once a check has seen that.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"go.uber.org/zap/zapcore"
+
+	sysdisk "github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // fatalErrors receives the errors at which etcd would end the process, such as a write
@@ -36,4 +38,4 @@ func (f *fatalErrors) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Fiel
 
 // Failure returns why this member's etcd has stopped for good, or nil. Its files
 // stay open and locked, so only a new process can enter the cluster again.
-func (n *Node) Failure() error { return context.Cause(n.fatal.said) }
+func (n *Node) Failure() error { return sysdisk.ShownError(context.Cause(n.fatal.said)) }
