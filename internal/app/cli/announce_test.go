@@ -16,12 +16,22 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
+// goOwnWay makes a change in a copy of the folder, which can then take no other copy's set, and must overrule it.
+func goOwnWay(dir string) error {
+	folder, err := admin.Open(dir)
+	if err != nil {
+		return err
+	}
+	return folder.RevokeInvitation(folder.Invitations()[0])
+}
+
 // B2300.
 func TestOverrulingKeepsTheMembersThatMayHaveTheCatalog(t *testing.T) {
 	t.Parallel()
 	for _, last := range []string{"keeper announce", "keeper members 1"} { // The keepers may not have finished the second.
 		n := newTestNetwork(t)
 		older := n.copy()
+		n.check(goOwnWay(older))
 		for _, line := range []string{"keeper add 127.0.0.1:1", "keeper add 127.0.0.1:4", "keeper add 127.0.0.1:7", "keeper members 3", last} {
 			n.run(n.dir, line)
 		}
@@ -44,6 +54,7 @@ func TestOverrulingKeepsTheMembersOfASetWithoutAddresses(t *testing.T) {
 	key, err := config.LoadKey(n.dir)
 	n.check(err)
 	released := n.trust.Set() // As 0.1.0 signs it.
+	released.OtherAddrs = nil
 	released.Number, released.Members, released.Keepers = 2, 3, []identity.ID{released.Keepers[0], {2}, {3}}
 	_, err = n.trust.Adopt(identity.SignSet(key, released))
 	n.check(err)

@@ -92,6 +92,7 @@ func TestOverrulingAChangeOfMembersPrintsTheSteps(t *testing.T) {
 			network, err := admin.Init(dir, config.DefaultSettings, []string{listener.Addr().String(), "127.0.0.1:1"}, 1)
 			check(err)
 			check(os.CopyFS(older, os.DirFS(dir)))
+			check(goOwnWay(older))
 			_, err = network.AddKeeper("127.0.0.1:4")
 			check(err)
 			check(network.SetMembers(c.members))
