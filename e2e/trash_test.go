@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -61,11 +62,18 @@ func newThief(d dev, key *identity.Self, hosts int) *thief {
 	th := &thief{key: key, client: rpctest.Client(d.t, key)}
 	welcome, err := api.Hello.Do(d.t.Context(), th.client, d.peerOf(d.Keepers()[0]), rpc.None{})
 	check(d.t, err)
+	keeper := d.Keepers()[0].Addr.String()
+	dialHosts := func(ctx context.Context, network, addr string) (net.Conn, error) { // Its hosts stay outside the swarm, though the set says where to join.
+		if addr == keeper {
+			return nil, errors.New("the thief calls no keeper")
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
 	for range hosts {
 		self, listener := identity.NewAnyone(key.Trust().Network()), rpctest.Listen(d.t)
 		_, err := self.Trust().Adopt(welcome.Set)
 		check(d.t, err)
-		node, err := host.New(host.Config{Self: self, DataDir: d.t.TempDir(), Addr: listener.Addr().String()})
+		node, err := host.New(host.Config{Self: self, DataDir: d.t.TempDir(), Addr: listener.Addr().String(), Dial: dialHosts})
 		check(d.t, err)
 		var running sync.WaitGroup
 		running.Go(func() { _ = node.Run(d.t.Context(), listener) })
