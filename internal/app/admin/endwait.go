@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // unfoundedFile is in the folder from [Init] until the first end-wait. It cannot be in a keeper's
@@ -64,7 +65,7 @@ func (n *Network) EndWait(ctx context.Context, acceptLoss bool) (ended api.WaitE
 	if err != nil && !ended.Resuming {
 		return ended, err
 	} else if n.IsNew() {
-		return ended, os.Remove(n.unfoundedFile())
+		return ended, disk.RemoveFile(disk.Existing(n.dir), filepath.Base(n.unfoundedFile()))
 	}
 	return ended, nil
 }

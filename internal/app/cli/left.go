@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // leftNote returns the file which says that a host of a --count has handed over all its shelves. It lies beside the host's folder,
@@ -22,10 +23,8 @@ func noteLeft(dir string, left bool) error {
 		return nil
 	} else if left {
 		return config.WriteFile(leftNote(dir), nil)
-	} else if err := os.Remove(leftNote(dir)); !errors.Is(err, fs.ErrNotExist) {
-		return err
 	}
-	return nil
+	return disk.RemoveFile(disk.Existing(filepath.Dir(dir)), filepath.Base(leftNote(dir)))
 }
 
 // remainingDirs returns the folders of a --count, but for those whose hosts have left and been deleted.

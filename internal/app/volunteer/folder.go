@@ -9,9 +9,7 @@ package volunteer
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // Folder is the path of one host's folder.
@@ -43,12 +42,7 @@ func (f Folder) Leave() error {
 }
 
 // Stay undoes [Folder.Leave]. What has moved stays moved.
-func (f Folder) Stay() error {
-	if err := os.Remove(f.path(leavingFile)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
+func (f Folder) Stay() error { return disk.RemoveFile(disk.Existing(string(f)), leavingFile) }
 
 // Leaving reports whether the owner has asked to leave.
 func (f Folder) Leaving() bool {
