@@ -13,7 +13,7 @@ var (
 	ReadName = rpc.Call[NameRequest, NameState]{Path: "/v1/name", Class: rpc.Control}
 	// ListNames returns an owner's names, in the order of their labels.
 	ListNames = rpc.Call[identity.ID, []NameState]{Path: "/v1/names", From: identity.Operator, Class: rpc.Control, Limit: 4 << 20, RequestLimit: rpc.SmallMessage}
-	// ListHeads returns the latest version of each name of some owners, where the keepers are sure of it.
+	// ListHeads returns the latest version of each name that some keys own or were the last to write to, where the keepers are sure of it.
 	ListHeads = rpc.Call[[]identity.ID, []identity.Checkpoint]{Path: "/v1/names/heads", From: identity.Admin, Class: rpc.Control, Limit: identity.MaxRevoked}
 )
 

@@ -29,8 +29,9 @@ type Network struct {
 	self   *identity.Self
 	record record
 	// resumed means that [Network.FinishWrites] has found a command cut off.
-	resumed bool
-	foreign *foreignSet // nil unless [Network.CatchUp] has had to leave one
+	resumed    bool
+	foreign    *foreignSet                 // nil unless [Network.CatchUp] has had to leave one
+	toldOwners map[identity.ID]identity.ID // see [Network.NoteOwner]
 
 	// These bear on the next set: see [Network.changesEpoch].
 	endsEpoch bool

@@ -205,9 +205,11 @@ config file, or any node's ID. The files that an operator stored stay.`,
 	return runOnNetwork(cmd, func(network *admin.Network, keys []string) (err error) {
 		ids := make([]identity.ID, len(keys))
 		for i, key := range keys {
-			if ids[i], _, err = resolveKey(network, key); err != nil {
+			var owner identity.ID
+			if ids[i], owner, err = resolveKey(network, key); err != nil {
 				return err
 			}
+			network.NoteOwner(ids[i], owner)
 		}
 		ctx, cancel := withTimeout()
 		defer cancel()

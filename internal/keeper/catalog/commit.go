@@ -106,7 +106,7 @@ func (c *Catalog) planCommits(t *txn, session uint64, batch []*commit) {
 		state:   c.state,
 		session: session,
 		added:   make(map[group.ID]group.List),
-		heads:   make(map[slot.Name]slot.VersionRef),
+		heads:   make(map[slot.Name]NameHead),
 		charged: make(map[Operator]int64),
 	}
 	for _, request := range batch {
@@ -131,7 +131,7 @@ type commitPlan struct {
 	session uint64
 	added   map[group.ID]group.List
 	charged map[Operator]int64
-	heads   map[slot.Name]slot.VersionRef
+	heads   map[slot.Name]NameHead
 }
 
 func (p *commitPlan) add(request *commit) error {

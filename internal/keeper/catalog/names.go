@@ -27,6 +27,8 @@ type NameHead struct {
 	Shown uint64 `cbor:"6,keyasint,omitempty"`
 	// Fences counts the writes that have been acknowledged without a version, as this one had their bytes.
 	Fences uint64 `cbor:"7,keyasint,omitempty"`
+	// Successor is the key that signed the version, unless that is the owner's, or the head is from before release 0.2.0.
+	Successor identity.ID `cbor:"8,keyasint,omitzero"`
 }
 
 // IsLatestIn reports whether no later version than a head can have been lost, as far as a generation has learned.
@@ -47,6 +49,7 @@ type HeadSwap struct {
 	Old        NameHead
 	Generation uint64
 	Loss       belief.Loss
+	Successor  identity.ID // for the new head
 }
 
 // NameHead returns a name's head in this keeper's mirror, or the zero value.
@@ -123,7 +126,7 @@ func (p *commitPlan) addSwap(request *commit) error {
 	} else if swap.Old == (NameHead{}) && p.countNames(swap.Name.Owner) >= api.MaxNames {
 		return fmt.Errorf("other names have used up the owner's limit: %w", ErrConflict)
 	}
-	p.heads[swap.Name] = request.place.Entry.Ref()
+	p.heads[swap.Name] = NameHead{Version: request.place.Entry.Ref(), Successor: swap.Successor}
 	return nil
 }
 
@@ -143,12 +146,13 @@ func (p *commitPlan) writeHeads(t *txn) {
 		t.require(stillAt(kindGeneration, g.revision))
 	}
 	now := group.Mark{Generation: g.value.Generation.Number, Revision: p.state.revision}
-	for name, version := range p.heads {
+	for name, head := range p.heads {
 		if old, exists := p.state.heads[name.Owner][name.Label]; exists || len(p.state.heads[name.Owner]) < api.MaxNames/2 {
 			t.require(stillAt(headKey(name), old.revision))
 		} else { // Towards the limit the count must hold too, though any of the owner's writes then costs a retry.
 			t.require(clientv3.Compare(clientv3.ModRevision(headKey(slot.Name{Owner: name.Owner})), "<", p.state.revision+1).WithPrefix())
 		}
-		t.do(put(headKey(name), NameHead{Version: version, Written: now, Loss: g.value.Generation.LastLoss()}))
+		head.Written, head.Loss = now, g.value.Generation.LastLoss()
+		t.do(put(headKey(name), head))
 	}
 }

@@ -44,6 +44,8 @@ func (s *Service) CheckAdvance(ctx context.Context, operator identity.ID, entry 
 		return nil, errNotFirst
 	case s.isOneNameTooMany(swap):
 		return nil, rpc.Errorf(rpc.Denied, "an operator may have %d names; use folders within one", api.MaxNames)
+	case operator != swap.Name.Owner:
+		swap.Successor = operator
 	}
 	return &swap, nil
 }

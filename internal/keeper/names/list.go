@@ -46,19 +46,25 @@ func (s *Service) listNames(ctx context.Context, _ rpc.Caller, owner identity.ID
 
 // listHeads gives no head that may not be the latest, or readers would refuse the true versions after it.
 // It fails while waiting may settle that, and leaves out a name that needs a resume.
-func (s *Service) listHeads(ctx context.Context, _ rpc.Caller, owners []identity.ID) (heads []identity.Checkpoint, _ error) {
+func (s *Service) listHeads(ctx context.Context, _ rpc.Caller, keys []identity.ID) (heads []identity.Checkpoint, _ error) {
 	if !s.CatchUp(ctx) {
 		return nil, s.Unavailable()
 	}
-	for _, owner := range owners {
+	names := s.Catalog.NamesWith(func(h catalog.NameHead) bool {
+		return h.Successor != identity.ID{} && slices.Contains(keys, h.Successor)
+	})
+	names = slices.DeleteFunc(names, func(name slot.Name) bool { return slices.Contains(keys, name.Owner) }) // Those follow.
+	for _, owner := range keys {
 		for _, label := range s.Catalog.Labels(owner) {
-			name := slot.Name{Owner: owner, Label: label}
-			state, _, err := s.stateOf(ctx, name)
-			if rpc.CodeOf(err) == rpc.Unavailable {
-				return nil, err
-			} else if head := state.Head; err == nil && head.Number > 0 && len(heads) < identity.MaxCheckpoints {
-				heads = append(heads, identity.Checkpoint{Name: name.ID(), Number: head.Number, Root: head.Root})
-			}
+			names = append(names, slot.Name{Owner: owner, Label: label})
+		}
+	}
+	for _, name := range names {
+		state, _, err := s.stateOf(ctx, name)
+		if rpc.CodeOf(err) == rpc.Unavailable {
+			return nil, err
+		} else if head := state.Head; err == nil && head.Number > 0 && len(heads) < identity.MaxCheckpoints {
+			heads = append(heads, identity.Checkpoint{Name: name.ID(), Number: head.Number, Root: head.Root})
 		}
 	}
 	return heads, nil
