@@ -5,7 +5,7 @@ Status: fixed.
 **Found by** a model that tested the admin's tools, by the runbook's steps for a keeper that is removed under sums.
 
 **How it showed.** A network's first keeper had been replaced. Four plain keepers were added, and later retired. Three members then took stores, but an operator's `put` and `status` exited 4, and went on doing so.
-The same model saw that a host with no seat, which was off while all its keepers were replaced, never joined again.
+Hosts could be cut off too: see B5161.
 
 **Cause.** A client saved only the working keepers beside its config, and wrote them over those that it had. Members rest while there are enough plain keepers.
 Only gateways and S3 fronts asked hosts for other keepers, and they drew three hosts, whether or not those had left. Hosts never asked, and nobody read the addresses in the signed set.

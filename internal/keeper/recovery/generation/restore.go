@@ -30,24 +30,28 @@ func (s *Service) Restoring() bool { return s.restored.Load() }
 // declareRestore begins a generation that has gone back in time. No host may be able to show
 // that, if the hosts in reach were restored too.
 func (s *Service) declareRestore(ctx context.Context) error {
-	if !s.restored.Load() || s.refused.Load() {
+	switch g := s.Catalog.Generation(); {
+	case !s.restored.Load() || s.refused.Load():
 		return nil
-	} else if s.hasJoinedSoundCatalog() {
+	case s.hasJoinedOthers(g) && g.NeverLost():
 		s.refused.Store(true)
 		return nil
-	} else if err := s.Catalog.NewGeneration(ctx, true); err != nil {
-		return err
+	case s.hasJoinedOthers(g) && g.WasLost(): // A second loss would only have every name resumed again.
+		s.Log.Info("the other keepers have already counted their catalog as lost, so --restored changes nothing")
+	default:
+		if err := s.Catalog.NewGeneration(ctx, true); err != nil {
+			return err
+		}
+		s.Log.Warn("this keeper was restored from a backup; catching up from the shelves")
 	}
-	s.Log.Warn("this keeper was restored from a backup; catching up from the shelves")
 	s.restored.Store(false)
 	return s.Files().Remove(restoredFile)
 }
 
-// hasJoinedSoundCatalog reports whether other keepers are at work on a catalog that was never lost, and that its hosts have confirmed since
-// it last started. Nothing of this keeper's disk has then gone into it.
-func (s *Service) hasJoinedSoundCatalog() bool {
-	g := s.Catalog.Generation()
-	return (g.State() == belief.Sound || g.NeverLost() && g.SuspendedByRemoval()) && len(s.Catalog.Keepers()) > 1
+// hasJoinedOthers reports whether other keepers are at work on a catalog that its hosts have confirmed, or that has
+// been counted as lost, since it last started from disks. Nothing of this keeper's disk can then be unaccounted for.
+func (s *Service) hasJoinedOthers(g belief.Generation) bool {
+	return len(s.Catalog.Keepers()) > 1 && (g.HasWord() || g.SuspendedByRemoval() || g.WasLost() && g.UnbrokenSinceLoss())
 }
 
 // ErrNeedlessRestore ends a keeper that would have a sound catalog count as lost.

@@ -78,3 +78,26 @@ func TestANeedlessRestoreIsRefusedJustAfterARemoval(t *testing.T) {
 		s.AwaitNotFound()
 	})
 }
+
+// B5162. The runbook has each keeper started with --restored, and one machine may be ready long after the others.
+func TestAKeeperThatIsRestoredAfterTheRecoveryLosesNothingMore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := rig.NewSwarm(t)
+		s.Write(s.OpenName("n"), rig.Contents{"a": "1"})
+		s.LoseCatalog()
+		s.AwaitSure()
+		s.EndWait()
+		s.Resume(1)
+
+		ip, _, _ := net.SplitHostPort(s.Keeper.Addr)
+		late := s.NewNode(s.Network.Keeper(), net.JoinHostPort(ip, "0"))
+		late.Restored, late.Run = true, s.RunKeeper(late, s.Cluster)
+		s.Start(late)
+		s.Await("the late keeper to work", func() bool { return s.IsWorking(late) })
+		time.Sleep(s.Deadline.Grace())
+		if r := s.AwaitSure(); r.AwaitsAdmin {
+			t.Errorf("status warns %q", r.Warnings)
+		}
+		s.Write(s.OpenName("n"), rig.Contents{"a": "2"})
+	})
+}
