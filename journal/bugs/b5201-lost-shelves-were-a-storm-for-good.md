@@ -11,6 +11,7 @@ A storm is a backlog of repairs that would take much of the deadline. Every need
 
 ## Fix
 Needs that are past the deadline count only while over an eighth as many rebuilds as hosts are under way. Every keeper can tell that from its own view.
+The first fix also counted the orders in a dead host's last status, which a second model found.
 A storm that outlasts the deadline keeps the hosts busy, and so stays one. In the same test on real processes, groups were then tagged, and the store sent 1.0 times its size.
 
 ## Cost

@@ -61,7 +61,9 @@ func (s *Service) ownNeeds(v *view.View) (own []seats.Need, backlog float64, oth
 	var overdue float64
 	rebuilds, dueMS := 0, time.Now().Add(-time.Duration(s.Deadline)).UnixMilli()
 	for rec, needs := range s.Needs(v) {
-		cost, ordered := float64(rec.Contents.Span)*rec.Code.RepairCost(), v.Rebuilds[rec.ID]
+		cost := float64(rec.Contents.Span) * rec.Code.RepairCost()
+		// A dead host's last status keeps its orders.
+		ordered := slices.DeleteFunc(slices.Clone(v.Rebuilds[rec.ID]), func(row shelves.Row) bool { return !v.Host(row.Host).Reachable() })
 		for _, need := range needs {
 			if need.SinceMS < dueMS {
 				overdue += cost

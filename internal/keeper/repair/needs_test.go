@@ -40,16 +40,19 @@ func TestAnOldLossIsABacklogOnlyWhileHostsAreRebuilding(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)
 		k.FillSeats()
+		const nobody, running, dead = 0, 2, 99
+		old := 2 * time.Duration(k.Deadline)
 		for _, c := range []struct {
-			age                   time.Duration
-			rebuilding, isCounted bool
-		}{{0, false, true}, {2 * time.Duration(k.Deadline), false, false}, {2 * time.Duration(k.Deadline), true, true}} {
+			age       time.Duration
+			rebuilder group.HostNum
+			isCounted bool
+		}{{0, nobody, true}, {old, nobody, false}, {old, running, true}, {old, dead, false}} {
 			k.Edit(func(rec *group.Record) {
 				rec.Faults = []group.Fault{{Kind: group.Lost, UnixMS: time.Now().Add(-c.age).UnixMilli()}}
 			})
 			v := *k.Members.Look()
-			if lost, _, _ := k.ownNeeds(&v); c.rebuilding {
-				v.Rebuilds = map[group.ID]shelves.Table{lost[0].Shelf.Group: {{Host: 2, State: shelves.Building}}}
+			if lost, _, _ := k.ownNeeds(&v); c.rebuilder != nobody {
+				v.Rebuilds = map[group.ID]shelves.Table{lost[0].Shelf.Group: {{Host: c.rebuilder, State: shelves.Building}}}
 			}
 			if _, backlog, _ := k.ownNeeds(&v); (backlog > 0) != c.isCounted {
 				t.Errorf("%+v: the backlog is %v bytes", c, backlog)
