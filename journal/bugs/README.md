@@ -764,6 +764,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B4041](b4041-usage-omits-the-allowance.md) | `usage` does not show the allowance for temporary files | **open** |
 | [B4042](b4042-the-package-lacks-files-that-its-guides-name.md) | the Debian package lacked the README, and the alert rules that its guides link to | fixed |
 | [B5001](b5001-the-admin-took-a-restarting-keeper-for-none.md) | the admin's commands took a restarting keeper for none | fixed |
+| [B5002](b5002-nodes-made-folders-after-theirs-had-gone.md) | `host --count` and a keeper made folders again after theirs had gone | fixed |
 | [B5003](b5003-apt-never-upgraded-the-package.md) | `apt install` of a later package left the old programs, and exited 0 | fixed |
 | [B5010](b5010-seats-with-no-host-stopped-all-repair.md) | seats that no host could take stopped all repair behind them, and files were lost | fixed |
 | [B5011](b5011-old-trash-stopped-repair.md) | repair stopped when its room was old trash, and a keeper was down or had restarted | fixed |
@@ -784,9 +785,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5029](b5029-a-dry-run-was-not-the-plan.md) | `--dry-run` said "would keep" of a file that `--remove` deleted | fixed |
 | [B5030](b5030-racing-conditional-deletes-all-won.md) | racing conditional deletes all won | fixed |
 | [B5031](b5031-false-words-on-temporary-files.md) | false words on temporary files | fixed |
+| [B5032](b5032-a-power-cut-undid-leave-cancel.md) | a power cut undid `host leave --cancel` | fixed |
+| [B5040](b5040-rafts-streams-waited-out-tcps-backoff.md) | raft's streams waited out TCP's backoff, so two sound keepers had no quorum | fixed |
+| [B5041](b5041-a-sound-catalog-could-be-given-up-just-after-a-removal.md) | just after `keeper remove`, `status` asked for `end-wait --yes`, and `--restored` was not refused | fixed |
+| [B5042](b5042-operators-forgot-the-members-in-reserve.md) | operators forgot the members in reserve, and were cut off for good | fixed |
 | [B5043](b5043-refused-temporary-stores-starved-permanent-ones.md) | refused temporary stores starved the permanent ones of the same client | fixed |
 | [B5044](b5044-a-silent-host-delays-names-with-no-keeper.md) | with no keeper, one silent host makes `ls` of a name take over a minute, or time out | **open** |
 | [B5045](b5045-a-full-gap-stops-all-writes.md) | once too much has been written into a lost part of a name's listing, the whole name takes no more writes | **open** |
+| [B5046](b5046-a-backup-of-the-admins-folder.md) | a backup of the admin's folder could sign nothing while a keeper that was added later was down | fixed |
 | [B5047](b5047-quota-that-is-spent-for-nothing.md) | a mirror that keeps failing is charged at each run, and deletions one by one beyond the quota end after about 1,500 paths | **partly fixed** |
 | [B5048](b5048-callers-of-one-go-client.md) | in Go, a call could take another caller's failure, outlast its context, or conflict with its own base | fixed |
 | [B5049](b5049-a-removal-beside-a-busy-writer.md) | beside a busy writer, `rm` or a mirror in a very large name took minutes, and stalled that writer | fixed |
@@ -801,6 +807,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5123](b5123-a-put-with-no-length-emptied-the-key.md) | a PUT with no length emptied the key | fixed |
 | [B5124](b5124-ended-files-raised-the-alert-for-unreadable-ones.md) | after a lost catalog, files that had ended raised the alert for unreadable ones | fixed |
 | [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move --checksum` deletes the last copy of an object that the network has lost | **partly fixed** |
+| [B5160](b5160-revoking-a-successor-signed-no-checkpoint.md) | `operator revoke` of a successor's key signed no checkpoint, and exited 0 | fixed |
+| [B5161](b5161-a-host-that-was-off-never-found-new-keepers.md) | a host that was off while its keepers were replaced never joined again | fixed |
+| [B5162](b5162-a-late-keeper-lost-the-recovered-catalog-again.md) | a keeper that was restored after the others lost the recovered catalog again | fixed |
 | [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file can pass the keepers' checks as a permanent one | **open** |
 | [B5181](b5181-a-file-stored-again-under-a-new-code.md) | a lost file that is stored again after a change of code still counts as unreadable, and its last old host cannot leave | **open** |
 | [B5182](b5182-a-restart-without-a-quorum-forgot-the-copies.md) | a keeper with no quorum forgot its copies at a restart, and files were then lost | fixed |
