@@ -77,7 +77,7 @@ Every form has 32 bytes or more. So one word of 8 bytes in every 25 is looked up
 | Refuse half a secret | No: the other half would have left |
 | **Always hold back the last 63 bytes** | Chosen. So every S3 part now waits for the next, or for the Complete, as those of a tar could |
 
-That puts every upload, and not only a tar, under P189's bound of 6 GiB ahead of the search. One of more than that must number its parts 1, 2, 3. A front keeps each part's first and last 63 bytes, so a part that is replaced or left out needs no other read back, unless the upload is a tar.
+That puts every upload, and not only a tar, under P189's bound of 6 GiB ahead of the search. A model that tested this had an upload numbered 1, 3, 5 stop there. So once room runs out, the search of anything but a tar passes over missing numbers. A front keeps each part's first and last 63 bytes, so a part that is replaced or left out needs no other read back, unless the upload is a tar.
 Five tests of the front needed a lone part to be stored before its Complete. They now send one more part, which they leave out, and want the same answers.
 
 A stream is searched at 5.5 GB/s on one core (`BenchmarkOwn`), which is 0.1 s for 512 MiB. A file is read once more, so one that does not fit in the page cache also costs that pass over its disk, which was not measured.

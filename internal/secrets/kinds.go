@@ -57,7 +57,7 @@ func (n fileName) has(words ...string) bool {
 
 var (
 	// publicKey matches the words by which a name says that a key is public. A "pub" elsewhere may be a publisher's, or a public node's.
-	publicKey = regexp.MustCompile(`(^|[^a-z])pub(lic)?[-_. ]?key|pubkey|publickey|key[-_.]pub(lic)?($|\.)`)
+	publicKey = regexp.MustCompile(`(^|[^a-z])pub(lic)?[-_. ]?key|pubkey|publickey|key[-_.]pub(lic)?($|\.)|^pub(lic)?($|\.)`)
 	// digestEnding matches a digest's extension, before any that says that it is text.
 	digestEnding = regexp.MustCompile(`\.((sha\d*|sha3-256|b3|blake3|check)(sum)?|sum|digest|hash)(\.txt|\.hex)?$`)
 )
@@ -65,7 +65,7 @@ var (
 // saysKey is for bytes that could be a key or anything else.
 func (n fileName) saysKey() bool {
 	rest := fileName{base: publicKey.ReplaceAllString(n.base, " ")}
-	return rest.has("key", "secret", "priv", "jwt", "seed", "mnemonic", "signer") && path.Ext(n.base) != ".pub" && !digestEnding.MatchString(n.base) || n.folder == "keystore"
+	return rest.has("key", "secret", "priv", "jwt", "seed", "mnemonic", "signer") && !slices.Contains([]string{".pub", ".sig"}, path.Ext(n.base)) && !digestEnding.MatchString(n.base) || n.folder == "keystore"
 }
 
 // saysPublic is for 64 hex digits. It counts only if the name does not say key.

@@ -116,8 +116,8 @@ func beginsLetter(statement []byte) bool {
 	return mailOpening.Match(statement) || noteOpening.Match(statement)
 }
 
-// isSetTo is what lies between a setting and its value in INI, TOML, YAML, JSON or a command.
-const isSetTo = `["']?[ \t]*[=: \t][ \t]*["']?`
+// isSetTo is what lies between a setting and its value in INI, TOML, YAML, JSON, Markdown or a command.
+const isSetTo = `["'*\x60]*[ \t]*[=: \t](\*\*)?([ \t]|\\\r?\n)*["'\x60]?`
 
 var (
 	armouredKey = regexp.MustCompile(`-----BEGIN [A-Z0-9 ]*(PRIVATE KEY|SECRET KEY)( BLOCK)?-----`)
@@ -126,7 +126,7 @@ var (
 	stellarSetting = regexp.MustCompile(`NODE_SEED` + isSetTo + `S[A-Z2-7]{55}`)
 	// secretSettings are for lower case. Each has a fixed start, which makes a regexp a hundred times as fast.
 	secretSettings = []*regexp.Regexp{
-		regexp.MustCompile(`secret[_.-]?(access[_.-]?)?key` + isSetTo + `[\w/+]{40}`),
+		regexp.MustCompile(`secret[ _.-]?(access[ _.-]?)?key` + isSetTo + `[\w/+]{40}`),
 		regexp.MustCompile(`private[_-]?key` + isSetTo + `(0x)?[0-9a-f]{64}`),
 		regexp.MustCompile(`jwt[_-]?secret` + isSetTo + `(0x)?[0-9a-f]{64}`),
 	}

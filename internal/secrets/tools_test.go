@@ -106,6 +106,7 @@ func TestEveryRandomKeyIsKnownByItsName(t *testing.T) {
 		}
 		wantVerdict(t, file{"identity.key", "\x08\x02\x12\x20" + string(key)}, true) // libp2p's
 		wantVerdict(t, file{"secret", string(randomBytes(64))}, true)
+		wantVerdict(t, file{"signer.sig", "\x01" + string(randomBytes(63))}, false)
 	}
 }
 
@@ -114,7 +115,7 @@ func TestHexDigitsPassOnlyIfTheirNameSaysThatTheyArePublic(t *testing.T) {
 		true: "publisher_private_key publisher.key public-node.nodekey jwt-public-rpc.hex checkpoint-signer.hex republic.hex public-rpc.hex " +
 			"hash.key pubkey-and-privkey",
 		false: "nodekey.pub pubkey public_key.hex node-key-pub.txt a.tar.b3sum a.sha a.sha256sum private-testnet.checksum.txt keys.tar.sha256 " +
-			"genesis_validators_root.txt checkpoint_mainnet.hex SHA256SUMS",
+			"pub.hex public.hex genesis_validators_root.txt checkpoint_mainnet.hex SHA256SUMS",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			wantVerdict(t, file{name, hex.EncodeToString(randomBytes(32)) + "\n"}, secret)
@@ -134,6 +135,9 @@ func TestCredentialsAreKnownInEachSyntax(t *testing.T) {
 			{"a.sh", "rclone --s3-secret-access-key '%s' ls h:\n", s3},
 			{"a.toml", "\"secretAccessKey\" = %q\n", s3},
 			{"", `{"Version":1,"SecretAccessKey":%q}`, s3},
+			{"notes.txt", "AWS Secret Access Key: %s\n", s3},
+			{"a.md", "- **secret_key**: `%s`\n", s3},
+			{"a.sh", "s3cmd --secret_key \\\n  %s ls\n", s3},
 			{"stellar.env", "NODE_SEED=%s\n", seed},
 			{"compose.yml", "environment:\n  NODE_SEED: '%s'\n", seed},
 			{"", "~~~\n%s\n~~~\n", seed},

@@ -11,7 +11,7 @@ Four models, three as users and one by reading, had these stored with exit 0, an
 | gpg's export as a backup | A trust packet follows the key | That is allowed, and so are keys of version 5 and 6, and RSA of any size |
 | A Cosmos keyring, from within its folder | The path was judged as it was typed | It is made absolute, and judged with and without its links. The files are also known by their header |
 | `publisher.key`, `checkpoint-signer.hex` | `pub` or `checkpoint` anywhere in a name excused it | Only words such as `pubkey` and `.pub` do, and `signer` says key |
-| S3 credentials in `.s3cfg`, `compose.yml` or a command; a `NODE_SEED` with no quotes | One spelling was known | Any case, separator and quotes |
+| S3 credentials in `.s3cfg`, `compose.yml` or a command; a `NODE_SEED` with no quotes | One spelling was known | Any case, separator and quotes, also with spaces, in Markdown or over two lines |
 | PKCS #8 under PBES1, RSA of 512 bits, a `~~~` fence | Not listed | Listed |
 | Tars with Ant's magic | The version was compared too | Only the five letters are |
 

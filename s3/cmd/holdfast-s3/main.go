@@ -37,7 +37,7 @@ Flags:
   --keep BUCKET=TIME
                   store that bucket's new objects for a term, such as 7d, and not for good
   --hold-mib N    MiB of TMPDIR in which uploads wait to be stored as one file
-                  (default 10880); with 0, each part is stored as it comes
+                  (default 10880); with 0, each part is stored once the next comes
   --allow-secrets also store private keys, which anyone can then read for ever
   --json          print the credentials as JSON, not as shell variables
 

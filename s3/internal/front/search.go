@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -46,7 +47,9 @@ type partSearch struct {
 func (u *upload) isCleared(number int32) bool {
 	last := u.searched
 	for undecided := int64(u.search.Undecided()); undecided > 0; last-- {
-		undecided -= u.parts[last].size
+		if p := u.parts[last]; p != nil {
+			undecided -= p.size
+		}
 	}
 	return number <= last || u.search.IsClear()
 }
@@ -134,7 +137,9 @@ func (f *front) setPart(from caller, u *upload, number int32, p *part) error {
 	}
 	old := u.parts[number]
 	u.keep(number, p)
-	if old != nil && old.etag != p.etag {
+	if old == nil && number <= u.searched { // The search has passed over its number.
+		f.restartSearch(u)
+	} else if old != nil && old.etag != p.etag {
 		for later, other := range u.parts {
 			other.isDoubted = other.isDoubted || later > number
 		}
@@ -159,20 +164,56 @@ func (f *front) searchOn(u *upload) error {
 	return nil
 }
 
-// makeRoom stores those of an upload's parts that it can: their store may have failed, or they may lie behind doubted parts that are to stay.
+// searchOverGaps is [front.searchOn] for a sender that leaves numbers out. A tar's search would lose its place, so that one stops at the first.
+func (f *front) searchOverGaps(u *upload) error {
+	err := f.searchOn(u)
+	for _, number := range slices.Sorted(maps.Keys(u.spooled)) {
+		isInGap := func(other int32) bool { return other > u.searched && other < number }
+		if err != nil || !u.search.NeedsOnlySeams() || u.search.IsClear() || slices.ContainsFunc(u.arriving, isInGap) {
+			break
+		} else if number > u.searched {
+			err = f.searchUpTo(u, number)
+		}
+	}
+	return err
+}
+
+// searchUpTo searches whatever parts there are up to a number.
+func (f *front) searchUpTo(u *upload, number int32) (err error) {
+	for err == nil && u.searched < number {
+		if u.parts[u.searched+1] == nil {
+			u.searched++
+		}
+		err = f.searchOn(u)
+	}
+	return err
+}
+
+// makeRoom stores those of an upload's parts that it can: their store may have failed, or they may lie behind doubted parts that are to
+// stay, or behind numbers that will never come.
 func (f *front) makeRoom(u *upload) (err error) {
 	u.update(func() {
-		if u.checkOpen() == nil && u.unstored.Load()-u.held.Load() >= maxBehindDoubted {
+		if u.checkOpen() == nil && u.spoolRoomUsed() >= maxBehindDoubted {
 			for _, p := range u.parts {
 				p.isDoubted = false
 			}
-			err = f.searchOn(u)
+			err = f.searchOverGaps(u)
 		}
 	})
 	if err != nil {
 		return err
 	}
 	return f.storeCleared(u)
+}
+
+// spoolRoomUsed returns the upload's share of [spoolRoom]. The caller holds the lock.
+func (u *upload) spoolRoomUsed() (bytes int64) {
+	for _, p := range u.spooled {
+		if !p.isHeld {
+			bytes += max(p.size, leastSpooled)
+		}
+	}
+	return bytes
 }
 
 func (f *front) restartSearch(u *upload) { u.search, u.searched = f.client.NewSecretSearch(u.key), 0 }

@@ -72,3 +72,33 @@ func TestAPartWaitsOnlyForEarlierOnesThatAreArrivingAndNotForLong(t *testing.T) 
 		wantWait(time.Second)
 	})
 }
+
+func TestTheSearchPassesOverMissingNumbersOnlyOnceRoomRunsOut(t *testing.T) {
+	f, u := spoolingFront()
+	u.search.With(secrets.NewOwn([32]byte{1, 2, 3}, strings.Repeat("s3", 20)))
+	defer u.dropParts()
+	const last = 2*maxBehindDoubted/leastSpooled + 5
+	for number := int32(1); number <= last; number += 2 {
+		b, err := newBody(strings.NewReader(strings.Repeat("\x01", 600)), 600, "", checksum{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		p, err := b.spool(func() {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.isTended = true // So it is not stored.
+		u.keep(number, p)
+		if err := f.searchOn(u); err != nil || u.isCleared(1) {
+			t.Fatalf("after part %d the first is cleared: %v", number, err)
+		}
+	}
+	arrived := u.noteArriving(4)
+	if err := f.makeRoom(u); err != nil || !u.isCleared(1) || u.isCleared(3) {
+		t.Errorf("with part 4 on its way, %d have been searched: %v", u.searched, err)
+	}
+	arrived()
+	if err := f.makeRoom(u); err != nil || !u.isCleared(last-2) || u.isCleared(last) {
+		t.Errorf("%d of %d have been searched: %v", u.searched, last, err)
+	}
+}
