@@ -13,7 +13,7 @@ import (
 )
 
 // A temporary object keeps its row when it ends, as versions never change. Tools delete their own copy of whatever they find
-// listed, so a caller that serves such tools must treat the row as absent. Only the keepers can say when: this machine's clock has no part in it.
+// listed, so a caller that serves such tools must treat the row as absent. Only the keepers can say when: this machine's clock ends nothing.
 
 var errTermUnknown = rpc.Errorf(Unavailable, "it was stored for a term, and the keepers cannot tell yet whether that has ended; try again later, or see `holdfast status`")
 

@@ -18,6 +18,9 @@ type TemporaryFile struct {
 	Root  slot.Hash      `cbor:"2,keyasint,omitzero"` // unless it is zero, other bytes under the same ID do not count
 	Term  settings.Term  `cbor:"3,keyasint"`
 	EndsS int64          `cbor:"4,keyasint,omitempty"` // the Unix time that the writer was promised; zero if it is not known
+	// StoredByS is a Unix time by which the writer had stored it. A copy that was stored later then does not count, once the keeper's date is past
+	// EndsS. The caller sets it only once its own date is too, so that neither's wrong clock can disown the file's own copy.
+	StoredByS int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // TermReport is a keeper's word on the copies of a file under one term.

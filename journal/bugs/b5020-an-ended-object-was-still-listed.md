@@ -16,12 +16,13 @@ The front asks the keepers before it shows a temporary row, tests a condition on
 - A term is past once the catalog's clock has counted it from the group's seal (`Record.HasRunOut`). A duplicate may come up to 1/16 of a term after the seal, so that is added, unless the row's own end shows that it came sooner. The files are dropped at 2/16.
 - Only copies under the row's own term and root count, or any operator could keep a row listed by storing other bytes under its ID.
 - For a file in parts the client reads the list once, and asks about every part.
-- A keeper's date decides only after a lost catalog, for a file that cannot be found or is lost. A record that a backup has brought back does not make its row present.
+- A later store of the same bytes does not count either: see [B5126](b5126-an-ended-object-came-back-with-a-later-copy.md).
+- Otherwise a keeper's date decides only after a lost catalog, for a file that cannot be found or is lost. A record that a backup has brought back does not make its row present.
 
 The gateway asks the same question once its own clock has passed the end, and answers 410. If the keepers cannot tell, it reads the file as before.
 
 P395 said "... is `not_found` with the cause `expired`, or 410. It keeps its row, stops no other file, and hides no worse exit. No clock gives that answer."
-It now has "or 410 at the gateway", and ends "Through S3 it is absent, from when they say that the term of its first part is past. No client's or front's clock gives that answer, and a keeper's date only for a file that a lost catalog cannot find."
+It now has "or 410 at the gateway", and ends "Through S3 it is absent, from when they say that the term of its first part is past. No client's or front's clock gives that answer, and a keeper's date only for a file that a lost catalog cannot find, or whose only copies are dated after its row."
 P563 said that an ended object "is 410 `Expired` and stays in listings". It is now 404 `NoSuchKey`, and is in no listing.
 
 ## What it cost

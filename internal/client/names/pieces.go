@@ -49,6 +49,8 @@ type Pieces struct {
 	own    []Piece
 	listed []listing.Extent // if there are none of its own
 	name   *slot.Name       // whose listing has those
+
+	writtenS int64 // when their row was written, if that is known
 }
 
 // PiecesOf returns some pieces, and keeps their slice.
@@ -56,7 +58,7 @@ func PiecesOf(own ...Piece) Pieces { return Pieces{own: own} }
 
 // ListedPieces returns the pieces of a row of a name. Its extents must never change.
 func ListedPieces(name *slot.Name, r listing.Row) Pieces {
-	return Pieces{listed: r.Extents, name: name}
+	return Pieces{listed: r.Extents, name: name, writtenS: r.WrittenS}
 }
 
 // Len returns how many pieces there are.

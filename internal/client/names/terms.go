@@ -1,8 +1,10 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,7 +28,7 @@ func (ns *Names) Terms(ctx context.Context, contents []Pieces) ([]api.TermState,
 		states[i] = api.TermRunning
 		for p := range pieces.All() {
 			if p.Term.IsTemporary() {
-				files, contentOf = append(files, api.TemporaryFile{CID: p.File, Root: p.Root, Term: p.Term, EndsS: p.EndsS}), append(contentOf, i)
+				files, contentOf = append(files, pieces.temporaryFile(p)), append(contentOf, i)
 			}
 		}
 	}
@@ -56,6 +58,16 @@ func (ns *Names) Terms(ctx context.Context, contents []Pieces) ([]api.TermState,
 	return states, nil
 }
 
+// temporaryFile returns the question about one of the pieces. Its upload ended before its row was written, and within half of its term.
+func (ps Pieces) temporaryFile(p Piece) api.TemporaryFile {
+	f := api.TemporaryFile{CID: p.File, Root: p.Root, Term: p.Term, EndsS: p.EndsS}
+	if time.Now().Unix() >= p.EndsS {
+		halfS := p.EndsS - int64(p.Term.Duration()/2/time.Second)
+		f.StoredByS = min(cmp.Or(ps.writtenS, halfS), halfS)
+	}
+	return f
+}
+
 // furthest returns the state of a whole with parts in two states.
 func furthest(a, b api.TermState) api.TermState {
 	if !a.IsPast() && !b.IsPast() && min(a, b) == api.TermUnknown {
@@ -74,7 +86,7 @@ func (ns *Names) termOfParts(ctx context.Context, file api.TemporaryFile, state 
 	}
 	parts := make([]api.TemporaryFile, len(ids))
 	for i, id := range ids {
-		parts[i] = api.TemporaryFile{CID: id, Term: file.Term, EndsS: file.EndsS}
+		parts[i] = api.TemporaryFile{CID: id, Term: file.Term, EndsS: file.EndsS, StoredByS: file.StoredByS}
 	}
 	reports, err := ns.finder.Terms(ctx, parts)
 	for _, r := range reports {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -47,7 +48,7 @@ type termEvidence struct {
 	ranOut  bool // the catalog's clock has ended some copy's term
 }
 
-// state lets the date decide only for a file that a lost catalog cannot find. No other clock is left for that one.
+// state lets the date decide for a file that a lost catalog cannot find. No other clock is left for that one.
 func (e termEvidence) state(miss node.Miss) api.TermState {
 	switch {
 	case e.running && e.datePast:
@@ -67,7 +68,8 @@ func (s *Service) evidenceOn(v *view.View, f api.TemporaryFile) termEvidence {
 	e := termEvidence{datePast: f.EndsS != 0 && time.Now().After(ends), inParts: true}
 	isOwn := func(found catalog.Found) bool {
 		entry := found.Place.Entry
-		return entry.Term == f.Term && (f.Root == slot.Hash{} || entry.Root == f.Root || entry.Kind == slot.PartList)
+		isLater := e.datePast && f.StoredByS != 0 && found.Group.Made().After(time.Unix(f.StoredByS, 0).Add(group.OpenFor(f.Term)))
+		return entry.Term == f.Term && !isLater && (f.Root == slot.Hash{} || entry.Root == f.Root || entry.Kind == slot.PartList)
 	}
 	runs := func(found catalog.Found) {
 		e.running, e.inParts = true, e.inParts && found.Place.Entry.Kind == slot.PartList

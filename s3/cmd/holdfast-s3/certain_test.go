@@ -30,6 +30,13 @@ func TestAnswersThatToolsActOn(t *testing.T) {
 	t.Run("a download during a transaction", func(t *testing.T) { testDownloadDuringATransaction(t, f, c, name) })
 	t.Run("a move onto itself", func(t *testing.T) { testMoveOntoItself(t, f) })
 	t.Run("a temporary object in a bucket with no term", func(t *testing.T) { testTemporaryAmongPermanent(t, f, keeping) })
+	t.Run("an empty object in a bucket with a term", func(t *testing.T) {
+		var broken error
+		if keeping.want(t, 200, "PUT /b/_SUCCESS", "").header.Get("X-Amz-Expiration") == "" {
+			broken = errors.New("it has no end")
+		}
+		knownbug.Shows(t, "B5127", broken)
+	})
 	t.Run("objects of many pieces", func(t *testing.T) { testPageOfManyPieces(t, f, c, name) })
 	t.Run("no length", func(t *testing.T) { testPutWithNoLength(t, f) })
 }
