@@ -45,10 +45,10 @@ type termEvidence struct {
 	running bool // some copy's term is not over
 	inParts bool // every such copy is a list of parts
 	unheard bool // some copy would be running, if it could be read
-	ranOut  bool // the catalog's clock has ended some copy's term
 }
 
-// state lets the date decide for a file that a lost catalog cannot find. No other clock is left for that one.
+// state lets the date decide for a file that a lost catalog cannot find. No other clock is left for that one:
+// a copy that has run out may be an earlier store's.
 func (e termEvidence) state(miss node.Miss) api.TermState {
 	switch {
 	case e.running && e.datePast:
@@ -56,7 +56,7 @@ func (e termEvidence) state(miss node.Miss) api.TermState {
 	case e.running:
 		return api.TermRunning
 	case e.unheard:
-	case miss.Never, miss.Loss != "" && (e.ranOut || e.datePast):
+	case miss.Never, miss.Loss != "" && e.datePast:
 		return api.TermPast
 	}
 	return api.TermUnknown
@@ -76,10 +76,8 @@ func (s *Service) evidenceOn(v *view.View, f api.TemporaryFile) termEvidence {
 	}
 	for _, found := range listed {
 		rec, known := s.Catalog.Group(found.Group)
-		if !known || !isOwn(found) {
+		if !known || !isOwn(found) || rec.HasRunOut(clock, ends) {
 			continue
-		} else if rec.HasRunOut(clock, ends) {
-			e.ranOut = true
 		} else if !e.datePast {
 			runs(found)
 		} else if state := (copyOf{rec, found.Place}).state(v); v.Phase != view.Complete || state == api.FileUnavailable {
@@ -89,7 +87,7 @@ func (s *Service) evidenceOn(v *view.View, f api.TemporaryFile) termEvidence {
 		}
 	}
 	// A copy that is in no list has no clock. It is being rescued, or its hosts are to drop it.
-	if i := slices.IndexFunc(unlisted, isOwn); i >= 0 && !e.running && !e.datePast && !e.ranOut {
+	if i := slices.IndexFunc(unlisted, isOwn); i >= 0 && !e.running && !e.datePast {
 		e.unheard = true
 		if enough := s.Catalog.FindUnlisted(f.CID, unlisted[i].Place.Entry.Code.K); slices.ContainsFunc(enough, isOwn) {
 			runs(unlisted[i])

@@ -45,3 +45,19 @@ func TestAFreshFileRunsThoughItsEndIsPastByTheKeepersDate(t *testing.T) {
 		}
 	})
 }
+
+// B5128. The catalog may have lost the record of a later copy.
+func TestAfterALostCatalogAnEarlierCopyEndsNoLaterRow(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newExpiring(t)
+		f := s.keep(rig.Random(rig.OwnGroup))
+		s.AwaitIndexed(f)
+		s.LoseCatalog()
+		later := api.TemporaryFile{CID: f.Cid, Term: s.term, EndsS: time.Now().Add(3 * s.term.Duration()).Unix()}
+		s.pass(1.5)
+		told, err := api.Terms.Do(s.Context(), rpctest.Client(t, s.Operator), s.Keeper.Peer(), []api.TemporaryFile{later})
+		if s.Must(err); told[0].State != api.TermUnknown {
+			t.Errorf("it is in the state %d", told[0].State)
+		}
+	})
+}
