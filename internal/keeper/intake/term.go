@@ -39,7 +39,10 @@ func (s *Service) beginDay(ctx context.Context, from rpc.Caller, req api.OfferRe
 
 // checkAllowance refuses temporary files that would take their operator past its allowance.
 func (s *Service) checkAllowance(from rpc.Caller, cost, following int64) error {
-	if a := s.Catalog.AllowanceOf(from.ID, from.Grant.Quota); a.PerDay > 0 && max(following, 0) > a.PerDay-a.Today-cost {
+	if a := s.Catalog.AllowanceOf(from.ID, from.Grant.Quota); a.PerDay > 0 && max(following, 0) > a.PerDay-cost {
+		return rpc.Errorf(rpc.Denied, "over the allowance for temporary files: this store needs %d bytes, and a whole day's are %d; ask the network's admin for more",
+			cost+max(following, 0), a.PerDay)
+	} else if a.PerDay > 0 && max(following, 0) > a.PerDay-a.Today-cost {
 		return rpc.Errorf(rpc.Denied, "over the allowance for temporary files: %d of the day's %d bytes are used, and this store needs %d more; "+
 			"wait for a day at most, or ask the network's admin for more", a.Today, a.PerDay, cost+max(following, 0))
 	}
@@ -86,12 +89,13 @@ func (s *Service) staysWithin(share float64, v *view.View, more underWay, sent b
 
 // keptForPermanent returns the bytes of a host's room that a store must leave for permanent files. Those need n hosts
 // with room, so the share holds on each host as well as in the sum, whose last fifth could lie on a few large ones.
+// On a small host that fifth may fit no file, so it is at least as large as the store.
 func (w constraints) keptForPermanent(room view.Room, h *view.Host) int64 {
 	if !w.term.IsTemporary() {
 		return 0
 	}
 	held := int64(h.Shelves-h.Unfilled)*room.Shelf + w.room
-	return int64(float64(held) * (1 - temporaryShare) / temporaryShare)
+	return max(w.room, int64(float64(held)*(1-temporaryShare)/temporaryShare))
 }
 
 // fitsOnlyPermanent reports whether the hosts have room for a store only if it has no term.
