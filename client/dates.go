@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"sync"
@@ -19,10 +20,8 @@ import (
 func (o Object) UnchangedSince(date time.Time) bool {
 	if isOwn := date.Unix() == o.Modified.Unix() || date.Unix() == o.Written().Unix(); isOwn && !o.SharesDate(date) {
 		return true
-	} else if o.seenS == 0 {
-		return date.Unix() > time.Now().Unix()
 	}
-	return date.Unix() > o.seenS
+	return date.Unix() > max(cmp.Or(o.seenS, time.Now().Unix()), o.latestDateS()) // A writer's clock may have been ahead.
 }
 
 // maxSightings is how many rows a client remembers at least. Twice as many take about 5 MB.

@@ -12,7 +12,8 @@ The front took any date after a row's own for proof that nothing had changed. Bu
 ## Fix
 `Object.UnchangedSince` is the one rule, for the front's reads, writes and copies, and for the gateway. A date passes if it is the object's own and no earlier object's, or if the client had seen that row in a committed version before the date.
 A client remembers when it first saw each of the last 65,536 rows that it looked up. A row counts as new after a resume. `If-Unmodified-Since` used to pass for a date that two objects shared, and no longer does.
-An answer of 200 is dated after the date that was asked about, since curl and wget drop any other.
+curl and wget drop an answer of 200 that is dated no later than their copy, so such an answer has no date.
+The first fix dated it now. A model that tested that got false 304s at once, since the next object could have the same date and not know that it was shared.
 
 ## What it cost
 - A date that is not the object's `Last-Modified` gets 200 or 412 from a front that had not seen the object by then. A poller downloads once or twice more. A writer must send `Last-Modified`, or an ETag.

@@ -10,7 +10,8 @@ A move is a copy and a delete. The front accepted a copy of a key onto itself th
 
 ## Fix
 Such a copy gets 400, unless it replaces the metadata. aws-cli copies a large object in parts, so a Complete gets 400 too if its parts are all of its own key's object, in order.
-That one is still taken if it brings other metadata, or makes a temporary object permanent. So to give an object a new term by a copy in parts, change its metadata too.
+That one is still taken if it brings metadata that the object lacks. So to give an object a new term, or none, or another content type, by a copy in parts, add some.
+The first fix also took the content type, which aws-cli guesses, missing metadata and a change of term for changes. A model that tested it lost large objects to each.
 
 ## Tests
 `TestAnswersThatToolsActOn` in `s3/cmd/holdfast-s3`.

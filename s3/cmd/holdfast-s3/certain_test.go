@@ -38,6 +38,7 @@ func TestAnswersThatToolsActOn(t *testing.T) {
 		knownbug.Shows(t, "B5127", broken)
 	})
 	t.Run("objects of many pieces", func(t *testing.T) { testPageOfManyPieces(t, f, c, name) })
+	t.Run("stalled temporary uploads", func(t *testing.T) { testStalledTemporaryUploads(t, keeping) })
 	t.Run("no length", func(t *testing.T) { testPutWithNoLength(t, f) })
 }
 
@@ -87,8 +88,8 @@ func testDownloadDuringATransaction(t *testing.T, f server, c *client.Client, na
 
 	since := "Since: " + downloaded.Format(http.TimeFormat)
 	f.want(t, 412, "PUT /b/state/current", "newer", "If-Unmodified-"+since)
-	if date, _ := http.ParseTime(f.want(t, 200, "GET /b/state/current", "", "If-Modified-"+since).header.Get("Last-Modified")); !date.After(downloaded) {
-		t.Errorf("the answer is dated %v, so curl would drop it", date)
+	if date := f.want(t, 200, "GET /b/state/current", "", "If-Modified-"+since).header.Get("Last-Modified"); date != "" {
+		t.Errorf("the answer is dated %s: curl would drop it for the object's own date, and any other could be a later object's", date)
 	}
 	time.Sleep(time.Second)
 	since = "Since: " + time.Now().UTC().Format(http.TimeFormat)
@@ -100,7 +101,7 @@ func testDownloadDuringATransaction(t *testing.T, f server, c *client.Client, na
 // B5120
 func testMoveOntoItself(t *testing.T, f server) {
 	const source = "X-Amz-Copy-Source: b/era"
-	f.want(t, 200, "PUT /b/era", "0123456789", "X-Amz-Meta-Height: 1")
+	f.want(t, 200, "PUT /b/era", "0123456789", "X-Amz-Meta-Height: 1", "X-Amz-Meta-Chain: main", "Content-Type: text/plain")
 	f.want(t, 400, "PUT /b/era", "", source)
 	copyInParts := func(status int, upload string, ranges ...string) {
 		t.Helper()
@@ -112,8 +113,13 @@ func testMoveOntoItself(t *testing.T, f server) {
 		f.want(t, status, "POST "+upload, completion(parts...))
 	}
 	copyInParts(400, f.begin(t, "/b/era"), "0-4", "5-9")
-	begun := f.want(t, 200, "POST /b/era?uploads", "", "X-Amz-Meta-Height: 2")
-	copyInParts(200, "/b/era?uploadId="+regexp.MustCompile(`<UploadId>(.*)</UploadId>`).FindStringSubmatch(begun.body)[1], "0-4", "5-9")
+	for _, height := range []struct {
+		value  string
+		status int
+	}{{"1", 400}, {"2", 200}} {
+		begun := f.want(t, 200, "POST /b/era?uploads", "", "X-Amz-Meta-Height: "+height.value)
+		copyInParts(height.status, "/b/era?uploadId="+regexp.MustCompile(`<UploadId>(.*)</UploadId>`).FindStringSubmatch(begun.body)[1], "0-4", "5-9")
+	}
 	copyInParts(200, f.begin(t, "/b/era"), "0-4")
 	f.wantObject(t, "/b/era", "01234")
 }
@@ -165,4 +171,19 @@ func testPutWithNoLength(t *testing.T, f server) {
 		}
 	}
 	f.wantObject(t, "/b/sized", "kept")
+}
+
+// B5129. An upload that waits for its body keeps its turn, as one does that waits for room.
+func testStalledTemporaryUploads(t *testing.T, f server) {
+	f.want(t, 200, "PUT /history", "")
+	text := f.wire(t, "PUT /b/stalled", random(200_000))
+	for range 70 {
+		f.dial(t).send(t, text[:len(text)-100_000])
+	}
+	for end := time.Now().Add(time.Minute); f.do("PUT /b/refused", random(200_000)).status != 503; {
+		if time.Now().After(end) {
+			t.Fatal("the stalled uploads have not taken their turns")
+		}
+	}
+	f.want(t, 200, "PUT /history/block", random(200_000))
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -224,11 +223,15 @@ func (f *front) join(u *upload, in *s3.CompleteMultipartUploadInput) (client.Obj
 	return o, err
 }
 
-// changes reports whether the upload asks for anything that an object lacks: to be kept for good, or some metadata.
-// aws-cli sends no metadata with a copy in parts, unless it is given some.
+// changes reports whether the upload has any metadata that an object lacks. To leave some out is no change: with
+// a copy in parts, aws-cli sends none or only what it was shown. Nor is another content type, which it guesses from the key.
 func (u *upload) changes(o client.Object) bool {
-	return o.Content.IsTemporary() && !u.term.IsTemporary() || u.attributes.ContentType != "" && u.attributes.ContentType != *headersOf(o).contentType ||
-		len(u.attributes.Meta) > 0 && !maps.Equal(u.attributes.Meta, o.Meta)
+	for key, value := range u.attributes.Meta {
+		if o.Meta[key] != value {
+			return true
+		}
+	}
+	return false
 }
 
 // copyOntoItself reports whether some parts are all of their key's object, in order.

@@ -2,6 +2,8 @@ package front
 
 import (
 	"net/http"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -33,14 +35,27 @@ func (t turns) areTaken() bool { return len(t) == cap(t) }
 type gate struct {
 	downloads, listings, uploads, heads, writes turns
 
+	// A write to a bucket with a term may wait long for room. So it first takes one of fewer turns, and permanent ones always find some.
+	terms     Terms
+	temporary map[*turns]turns
+
 	writers atomic.Int64
 }
 
-func newGate() *gate {
-	return &gate{
+func newGate(terms Terms) *gate {
+	g := &gate{
 		downloads: make(turns, maxDownloads), listings: make(turns, maxListings), heads: make(turns, maxHeads),
-		uploads: make(turns, maxBodies), writes: make(turns, maxWrites),
+		uploads: make(turns, maxBodies), writes: make(turns, maxWrites), terms: terms,
 	}
+	g.temporary = map[*turns]turns{&g.uploads: make(turns, maxBodies*3/4), &g.writes: make(turns, maxWrites*3/4)}
+	return g
+}
+
+// hasTerm reports whether a request is for a bucket that has a term.
+func (g *gate) hasTerm(c fiber.Ctx) bool {
+	path, _ := url.PathUnescape(string(c.Request().URI().PathOriginal()))
+	bucket, _, _ := strings.Cut(strings.TrimLeft(path, "/"), "/")
+	return g.terms[bucket].IsTemporary()
 }
 
 func (g *gate) turnsFor(c fiber.Ctx) *turns {
@@ -73,15 +88,27 @@ func (g *gate) serve(c fiber.Ctx) error {
 			wait = 0
 		}
 	}
+	late := time.After(wait)
+	tooMany := func() error {
+		conn.listener.setSpare(conn, time.Now())
+		return refuse(c, slowDown("too many requests of this kind are under way"))
+	}
+	if fewer := g.temporary[wanted]; fewer != nil && g.hasTerm(c) {
+		select {
+		case fewer <- struct{}{}:
+			defer func() { <-fewer }()
+		case <-late:
+			return tooMany()
+		}
+	}
 	select {
 	case *wanted <- struct{}{}:
 		if conn.turn.Store(wanted); !isRead(c) {
 			defer served{conn}.Close() // Its answer is small, and anyone can be slow to send the rest of a body that is refused.
 		}
 		return c.Next()
-	case <-time.After(wait):
-		conn.listener.setSpare(conn, time.Now())
-		return refuse(c, slowDown("too many requests of this kind are under way"))
+	case <-late:
+		return tooMany()
 	}
 }
 
