@@ -79,7 +79,7 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 			return usagef("%v", err)
 		}
 		if isNew {
-			if err := makeFolder(*dir, mountsOf(settings.Network)); err != nil {
+			if err := makeFolder(*dir, *dir, mountsOf(settings.Network)); err != nil {
 				return err
 			}
 		}
@@ -132,7 +132,6 @@ func takeInvitation(settings *config.Host, invitation string) (identity.Invitati
 	if len(settings.Keepers) > 0 && invited.Network != settings.Network {
 		return nil, fmt.Errorf("this folder is for network %s and the invitation is to %s: choose another --dir", settings.Network.Short(), invited.Network.Short())
 	}
-	invited.Hosts = nil // Only readers need them.
 	settings.Invitation = invited
 	return secret, nil
 }
@@ -155,9 +154,9 @@ func completeHost(settings *config.Host) error {
 func runHostFolder(ctx context.Context, dir string, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) error {
 	return inFolder(ctx, dir, settings.Network, log, func(ctx context.Context, data *disk.Pinned) error {
 		if settings.Count > 0 {
-			return runHosts(ctx, dir, settings, secret, log)
+			return runHosts(ctx, dir, data, settings, secret, log)
 		}
-		return runHost(ctx, dir, data, settings, secret, log)
+		return runHost(ctx, data.Parent(), data, settings, secret, log)
 	})
 }
 
@@ -171,7 +170,7 @@ func runHost(ctx context.Context, dir string, data disk.FS, settings config.Host
 	}
 	folder := volunteer.Folder(dir)
 	cfg := host.Config{
-		DataDir: config.DataDir(dir), FS: data, Region: settings.Region, Keepers: settings.Keepers,
+		DataDir: config.DataDir(dir), FS: data, Region: settings.Region, Keepers: settings.Keepers, Hosts: settings.Hosts,
 		Space: int64(settings.Space), Traffic: int64(settings.Traffic), Disk: int64(settings.DiskSpeed), Leaving: folder.Leaving, Log: log,
 		Up: cmp.Or(settings.Up, settings.Link).BytesPerSecond(), Down: cmp.Or(settings.Down, settings.Link).BytesPerSecond(),
 	}
