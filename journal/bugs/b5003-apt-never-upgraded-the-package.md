@@ -12,5 +12,8 @@ The package's version was the constant `client.Release`, which many commits shar
 ## Fix
 The release is 0.2.0, and the package's version adds the commit's time and hash, as in `0.2.0+20270110134400.g5cc89b1e`. A tree with no history uses the date of its files.
 
+On Linux a keeper that restarts itself, and the hosts of a `--count`, run `/proc/self/exe`, and keep their name and arguments. A reboot, or a restart by systemd, still runs the new program, and so does any restart on another system.
+
 ## Tests
-`TestALaterCommitsPackageHasAHigherVersion` in `e2e`.
+`TestALaterCommitsPackageHasAHigherVersion`, `TestAHostOfACountComesBackAsTheProgramThatWasStarted` and `TestAMemberIsBackInTheQuorumOnceItsDiskHasRoomAgain`, all in `e2e`.
+The last two failed without the fix of the restart.
