@@ -69,6 +69,9 @@ func learnedFile(configPath string) string { return configPath + ".keepers" }
 // RootsFile holds the roots that a client knows to be their files' own.
 func RootsFile(configPath string) string { return configPath + ".roots" }
 
+// MarksFile holds the marks that keepers have given a client.
+func MarksFile(configPath string) string { return configPath + ".marks" }
+
 // ClientFiles returns a config and the files that a client keeps beside it, by the name given and by each that links lead to.
 func ClientFiles(configPath string) (files []string) {
 	const mostLinks = 255

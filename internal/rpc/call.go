@@ -113,10 +113,12 @@ func (u Upload[Req, Reply]) Handle(s *Server, handle func(context.Context, Calle
 		if err := x.decode(&req); err != nil {
 			return err
 		}
-		reply, err := handle(x.ctx, x.caller, req, x)
+		ctx, sendCookie := withCookies(x.ctx, x.request.Header, x.out.Header())
+		reply, err := handle(ctx, x.caller, req, x)
 		if err != nil {
 			return err
 		}
+		sendCookie()
 		return x.reply(reply)
 	})
 }

@@ -54,6 +54,7 @@ type Client struct {
 	watch      func(net.Conn) net.Conn
 	payer      func(Peer) Payer
 	relays     *Relays
+	jar        Jar
 	idle       pool
 	handshakes handshakes
 	backlogs   backlogs
@@ -117,7 +118,7 @@ func (c *Client) HangUp(to Peer) { c.idle.closeUnused(to, 0) }
 
 // call returns once the peer has begun a reply that is not a refusal.
 func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
-	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class))}
+	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class)), cookie: c.cookieFor(to)}
 	defer req.release()
 	payer := c.payer(to)
 	ctx, reservation, err := payer.open(ctx)
@@ -134,6 +135,7 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		return nil, req.failure(ctx, err)
 	}
 	c.noteAnswer(res)
+	c.takeCookie(res)
 	res.reservation, res.regular = reservation, payer.Regular
 	if reached, ok := ctx.Value(reachedKey{}).(*netip.AddrPort); ok {
 		*reached = remoteOf(res.conn.socket)

@@ -75,7 +75,7 @@ func (c *conn) roundTrip(ctx context.Context, req *request) (*response, error) {
 	}
 	return &response{
 		ctx: ctx, req: req, conn: c, unwatch: unwatch,
-		status: head.StatusCode, length: head.ContentLength, body: head.Body, last: head.Close,
+		status: head.StatusCode, length: head.ContentLength, body: head.Body, last: head.Close, cookie: head.Header.Get(headerCookie),
 	}, nil
 }
 

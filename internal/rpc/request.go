@@ -18,9 +18,10 @@ import (
 // Continue", which shows that the connection is alive.
 type request struct {
 	route
-	to    Peer
-	via   Peer // the relay of the latest try, if it had one
-	meter meter
+	to     Peer
+	via    Peer // the relay of the latest try, if it had one
+	meter  meter
+	cookie string
 
 	chunk   []byte
 	opening []byte    // the head, and as much as goes without waiting
@@ -45,7 +46,7 @@ func (r *request) prepare(message any, body io.Reader, size int64) error {
 	length := int64(len(encoded)) + size
 	var head []byte
 	if length <= shortRequest {
-		head = make([]byte, 0, headRoom+len(r.path)+int(length))
+		head = make([]byte, 0, headRoom+len(r.path)+len(r.cookie)+int(length))
 	} else {
 		r.chunk = getChunk()
 		head = r.chunk[:0]
@@ -58,6 +59,9 @@ func (r *request) prepare(message any, body io.Reader, size int64) error {
 		head = append(head, headerRepair+": "+extraRepair+"\r\n"...)
 	} else if r.meter.class == Background {
 		head = append(head, headerRepair+": "+background+"\r\n"...)
+	}
+	if r.cookie != "" {
+		head = fmt.Appendf(head, "%s: %s\r\n", headerCookie, r.cookie)
 	}
 	if length > maxOpening {
 		r.opening = append(head, "Expect: 100-continue\r\n\r\n"...)

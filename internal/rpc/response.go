@@ -26,6 +26,7 @@ type response struct {
 	regular bool // see [Payer]
 
 	status int
+	cookie string
 	length int64 // -1 for a stream of unknown length
 	body   io.Reader
 	last   bool // conn can carry no other call

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -20,6 +21,8 @@ func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, c
 	vouched := head.IsLatestIn(g)
 	if (vouched || !g.WasLost()) && !s.IsBelieved(g) {
 		return state, seen, api.ErrNamesUnsure
+	} else if err := s.CheckCallersMarks(ctx); err != nil {
+		return state, seen, err
 	}
 	if vouched && s.isOvertakenOnShelves(ctx, name, head, g) {
 		if !s.CatchUp(ctx) { // The later version may have been committed just now.
@@ -29,6 +32,7 @@ func (s *Service) stateOf(ctx context.Context, name slot.Name) (api.NameState, c
 	}
 	if vouched {
 		state.Head, state.Fences, state.NeverLost = head.Version, head.Fences, !g.WasLost()
+		s.GiveMark(ctx, group.Mark{Generation: head.Written.Generation, Revision: head.Written.Revision + 1}) // Written is from just before the commit.
 		return state, seen, ctx.Err()
 	}
 	loss, err := s.lossOf(ctx, seen)

@@ -25,7 +25,11 @@ func (s *Service) status(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Swa
 	if !hasQuorum || s.CheckSet() != nil {
 		return api.SwarmReport{}, node.ErrNoQuorum
 	}
-	return s.latestReport(complete)
+	r, err := s.latestReport(complete)
+	if lacking := s.CheckCallersMarks(ctx); complete && lacking != nil {
+		r.Warnings = slices.Concat([]string{lacking.Error()}, r.Warnings)
+	}
+	return r, err
 }
 
 // catchUpForStatus waits for etcd, which can take seconds in a great storm. Reports are slow then, and so their figures are

@@ -45,14 +45,16 @@ func New(n *node.Node, generation *generation.Service) *Service {
 }
 
 // Record returns nil once enough witnesses have saved a mark of all that this keeper's catalog had at the call.
-// Nothing may be acknowledged before. Calls that overlap share their pings.
+// Nothing may be acknowledged before. Calls that overlap share their pings. The client whose call ctx belongs to is given the mark too.
 func (s *Service) Record(ctx context.Context) error {
 	if v := s.View(); len(s.Catalog.Generation().Witnesses()) == 0 && s.replace(ctx, v.Generation, s.choose(v)) != nil {
 		return s.Unavailable()
 	}
+	mark := s.Catalog.Mark() // no later than the witnesses', so that a catalog which satisfies them satisfies the client
 	if g := s.Catalog.Generation(); !s.isSavedBy(ctx, g.Witnesses(), g.FormerWitnesses()) {
 		return node.ErrNoWitnesses
 	}
+	s.GiveMark(ctx, mark)
 	return nil
 }
 

@@ -236,6 +236,8 @@ func TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, f, _ := rollBackAll(t)
 		s.Start(s.Keeper)
+		s.Must(s.Denial(f))
+		s.Client = s.ClientOf(s.Operator) // which has been told nothing
 		knownbug.Shows(t, "B55", s.Denial(f))
 	})
 }

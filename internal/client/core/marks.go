@@ -1,0 +1,137 @@
+package core
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// saveMarksAfter is how long a new mark waits to be saved, so that many stores share one write and none waits for it.
+const saveMarksAfter = time.Second
+
+// markJar keeps the client's [api.ClientMark]s, and shows them with each call to a keeper.
+// They are also kept in a file beside the config, if that can be written.
+type markJar struct {
+	trust      *identity.Trust
+	configured []rpc.Peer // keepers, which a config may name without a set
+
+	mu    sync.Mutex
+	marks []api.ClientMark // never changed in place
+	timer *time.Timer      // set while a change is unsaved
+
+	saving sync.Mutex
+	path   string           // empty without a config file
+	saved  []api.ClientMark // what the file had when this client last read or wrote it
+}
+
+// savedMarks is the file. It names its network, since a config may be replaced by that of another.
+type savedMarks struct {
+	Network identity.Network `cbor:"1,keyasint"`
+	Marks   []api.ClientMark `cbor:"2,keyasint"`
+}
+
+// open comes before any call.
+func (j *markJar) open(path string) {
+	j.path = path
+	j.saved = j.load()
+	j.marks = j.saved
+}
+
+// Cookie implements [rpc.Jar].
+func (j *markJar) Cookie(to rpc.Peer) any {
+	if !slices.Contains(j.trust.Set().Keepers, to.ID) && !slices.ContainsFunc(j.configured, func(p rpc.Peer) bool { return p.ID == to.ID }) {
+		return nil
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return api.ClientMarks{Marks: j.marks}
+}
+
+// Receive implements [rpc.Jar].
+func (j *markJar) Receive(from rpc.Peer, decode func(any) error) {
+	var given api.NewMark
+	if decode(&given) != nil {
+		return
+	}
+	given.Mark.Keeper = from.ID
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.marks = withMark(without(j.marks, given.Replaces), given.Mark)
+	if j.path != "" && j.timer == nil {
+		j.timer = time.AfterFunc(saveMarksAfter, j.flush)
+	}
+}
+
+func without(marks, others []api.ClientMark) []api.ClientMark {
+	return slices.DeleteFunc(slices.Clone(marks), func(m api.ClientMark) bool { return slices.Contains(others, m) })
+}
+
+// withMark keeps the highest of each keeper's marks in a generation. If there are too many, the oldest stay: no keeper has accounted for those.
+func withMark(marks []api.ClientMark, m api.ClientMark) []api.ClientMark {
+	i := slices.IndexFunc(marks, func(o api.ClientMark) bool { return o.Keeper == m.Keeper && o.Mark.Generation == m.Mark.Generation })
+	if i >= 0 && marks[i].Mark.Revision > m.Mark.Revision {
+		return marks
+	} else if i >= 0 {
+		marks = without(marks, marks[i:i+1])
+	}
+	return append(slices.Clone(marks[:min(len(marks), api.MaxClientMarks-1)]), m)
+}
+
+// flush saves the marks if they have changed, together with those that other processes have saved meanwhile.
+func (j *markJar) flush() {
+	j.saving.Lock()
+	defer j.saving.Unlock()
+	j.mu.Lock()
+	timer := j.timer
+	j.timer = nil
+	j.mu.Unlock()
+	if timer == nil {
+		return
+	}
+	timer.Stop()
+	found := j.load()
+	j.mu.Lock()
+	for _, m := range without(found, j.saved) {
+		j.marks = withMark(j.marks, m)
+	}
+	marks := j.marks
+	j.mu.Unlock()
+	if j.saved = found; j.write(marks) == nil { // The config's folder may well be read-only.
+		j.saved = marks
+	}
+}
+
+// load returns nothing for a file that is missing or damaged.
+func (j *markJar) load() []api.ClientMark {
+	var file savedMarks
+	if raw, err := os.ReadFile(j.path); err != nil || codec.Unmarshal(raw, &file) != nil || file.Network != j.trust.Network() {
+		return nil
+	}
+	return file.Marks[:min(len(file.Marks), api.MaxClientMarks)]
+}
+
+// write does not sync, which would slow every short command. A client that loses the file is like one that has stored nothing.
+func (j *markJar) write(marks []api.ClientMark) error {
+	f, err := os.CreateTemp(filepath.Dir(j.path), filepath.Base(j.path)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(codec.MustMarshal(savedMarks{j.trust.Network(), marks}))
+	if closeErr := f.Close(); err == nil {
+		err = closeErr
+	}
+	if err == nil {
+		err = os.Rename(f.Name(), j.path)
+	}
+	if err != nil {
+		os.Remove(f.Name())
+	}
+	return err
+}
