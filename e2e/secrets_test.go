@@ -37,7 +37,7 @@ func TestNoByteOfAKeyReachesAHost(t *testing.T) {
 	operator, err := os.ReadFile(d.Config)
 	check(t, err)
 
-	for _, input := range []string{key, archive.String(), string(operator)} {
+	for _, input := range []string{key, archive.String(), string(operator), "\x00a block with a copy of " + string(operator)} {
 		for _, args := range [][]string{{"-"}, {"--name", "piped/a", "-"}} {
 			put := exec.CommandContext(t.Context(), holdfast, append([]string{"put", "--config", d.Config}, args...)...)
 			put.Stdin = strings.NewReader(input)
@@ -65,7 +65,10 @@ func TestNoByteOfAKeyReachesAHost(t *testing.T) {
 		want(t, 1, put...)
 		secrets.wantIn(t, folder)
 		wantOnHosts(block, true)
-		want(t, done, append(put, "--exclude", "*.t[ao]*", "--exclude", "key.json")...)
+		excluding := append(put, "--exclude", "*.t[ao]*", "--exclude", "key.json")
+		want(t, 2, excluding...) // The block has gone, so that is all of the files.
+		check(t, os.WriteFile(filepath.Join(folder, "block"), []byte(block), 0o600))
+		want(t, done, excluding...)
 		secrets.wantIn(t, folder)
 		wantOnHosts(secret, false)
 		wantOnHosts("PRIVATE KEY", false)

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"time"
+	"path"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -23,8 +23,16 @@ type entry struct {
 type walked struct {
 	path, tag string
 	info      fs.FileInfo
-	skipped   []string             // the names of which [Store.Skipped] was told
-	empty     map[string]time.Time // the folders in it that gave no entry, and when each last changed
+	skipped   []string // the names of which [Store.Skipped] was told
+
+	reaching []reachingGlob
+	excluded bool // something in it is
+
+	// Only a mirror fills these in, by the names of folders.
+	empty         map[string]bool   // those that gave no entry
+	mounts        map[string]uint64 // see [walked.noteFolder]
+	mountsUnknown bool
+	states        map[string]uint64 // see [walked.noteFile]
 }
 
 // uploadOf returns all that is known of an entry's file now.
@@ -39,6 +47,9 @@ func (s *Store) uploadOf(e *entry) (u upload) {
 	}
 	if u.contested = e.contested; e.in != nil {
 		u.top, u.named, u.origin.Folder = e.in.path, e.in.info, e.in.tag
+		if s.mirrors {
+			u.mount = e.in.mountOf(e.name)
+		}
 	}
 	return u
 }
@@ -60,13 +71,13 @@ func (s *Store) find(ctx context.Context, paths []string) []*entry {
 	s.restoreNamesBeside(paths)
 	byArgument := make([][]*entry, len(paths))
 	for i, path := range paths {
-		byArgument[i] = s.expand(ctx, path)
+		byArgument[i] = s.expand(ctx, path, len(paths) == 1)
 	}
 	return s.restorable(byArgument)
 }
 
 // expand returns the files that an argument stands for.
-func (s *Store) expand(ctx context.Context, path string) []*entry {
+func (s *Store) expand(ctx context.Context, path string, isAlone bool) []*entry {
 	if path == Stdin {
 		return []*entry{{name: path, full: &upload{path: path, name: path, err: s.checkStdin(), tally: s.Progress.add()}}}
 	}
@@ -76,24 +87,37 @@ func (s *Store) expand(ctx context.Context, path string) []*entry {
 	} else if err == nil && (info.IsDir() || s.resemblesExcepted(info)) {
 		err = s.CheckSpelling(path)
 	}
-	if err == nil && s.Exclude.match(path, "", info.IsDir()) {
-		return nil
-	} else if err == nil && s.excepts(info) {
+	if err == nil && !s.excepts(info) {
+		err = s.Exclude.checkSource(path, info.IsDir(), isAlone)
+	}
+	if err == nil && s.excepts(info) {
 		s.Skipped(path)
 		return nil
 	} else if err == nil && info.IsDir() {
-		return s.walk(ctx, &walked{path: path, tag: folderTag(path), info: info, empty: map[string]time.Time{}}, path, "", nil)
+		top := s.newWalked(path, info)
+		if found := s.walk(ctx, top, path, "", nil); len(found) > 0 || !top.excluded {
+			return found
+		}
+		err = errAllExcluded
 	}
 	u := &upload{path: path, name: listName(path), info: info, err: err, tally: s.Progress.add()}
 	if err == nil {
 		u.tally.setSize(info.Size())
-	} else if info == nil { // It may be a folder.
+	} else if info == nil || info.IsDir() { // It may be a folder.
 		u.origin.Unread = folderTag(path) + "/"
 	}
 	if !isDescriptor(path) { // That cannot be replaced, and on some systems it is not the same once it is open.
 		u.named = info
 	}
 	return []*entry{{name: u.name, size: u.size(), full: u}}
+}
+
+func (s *Store) newWalked(path string, info fs.FileInfo) *walked {
+	w := &walked{path: path, tag: folderTag(path), info: info, reaching: s.Exclude.writtenFromAbove(path)}
+	if s.mirrors {
+		w.empty, w.mounts, w.states = map[string]bool{}, map[string]uint64{}, map[string]uint64{}
+	}
+	return w
 }
 
 // walk appends the files at and below a folder, whose names begin with prefix.
@@ -106,16 +130,24 @@ func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, fo
 		unread := failure(folder, prefix+".", err)
 		unread.full.origin.Unread = top.tag + "/" + prefix
 		return append(found, unread)
+	} else if s.mirrors {
+		top.noteFolder(folder, path.Clean(prefix))
 	}
 	for i, file := range listed {
 		listed[i] = nil // A folder may have a million.
 		path, name := within(folder, file.Name()), prefix+file.Name()
-		switch info, err := file.Info(); {
-		case s.Exclude.match(path, name, file.IsDir()):
+		info, err := file.Info()
+		switch meant := checkNotMeant(top.reaching, name, file.IsDir()); {
+		case s.Exclude.match(name, file.IsDir()):
+			top.excluded = true
+		case meant != nil:
+			if found = append(found, failure(path, name, meant)); file.IsDir() {
+				found[len(found)-1].full.origin.Unread = top.tag + "/" + name + "/"
+			}
 		case file.IsDir():
 			before := len(found)
-			if found = s.walk(ctx, top, path, name+"/", found); len(found) == before && err == nil {
-				top.empty[name] = info.ModTime()
+			if found = s.walk(ctx, top, path, name+"/", found); len(found) == before && s.mirrors {
+				top.empty[name] = true
 			}
 		case err != nil:
 			found = append(found, failure(path, name, err))
@@ -126,7 +158,9 @@ func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, fo
 			found = append(found, failure(path, name, errNotFollowed))
 		default:
 			s.Progress.add().setSize(info.Size())
-			found = append(found, &entry{name: name, size: info.Size(), in: top})
+			if found = append(found, &entry{name: name, size: info.Size(), in: top}); s.mirrors {
+				top.noteFile(prefix, info)
+			}
 		}
 	}
 	return found

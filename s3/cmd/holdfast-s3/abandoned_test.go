@@ -3,6 +3,8 @@
 package main
 
 import (
+	"crypto/md5"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
@@ -107,9 +109,9 @@ func TestAnAbortAfterAFailedCompleteWaitsUntilThatIsSettled(t *testing.T) {
 	f.want(t, 200, "PUT /b", "")
 	f.want(t, 200, "PUT /b/first", "")
 	u := f.begin(t, "/b/doubted")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", storedAtOnce)
+	f.wantPartStored(t, u, storedAtOnce)
 	overtaken := f.begin(t, "/b/overtaken")
-	f.want(t, 200, "PUT "+overtaken+"&partNumber=1", storedAtOnce)
+	f.wantPartStored(t, overtaken, storedAtOnce)
 	away := s.Hosts()[:2] // The parts can still be proved, so a Complete fails only at its version.
 	for _, host := range away {
 		check(t, host.Kill())
@@ -228,9 +230,9 @@ func testCopyOfLostObject(t *testing.T) {
 	f := startFront(t, s.Config, holdingNothing)
 	f.want(t, 200, "PUT /b", "")
 	lost := random(200_000)
-	f.want(t, 200, "PUT /b/lost", lost)
+	f.want(t, 200, "PUT /b/lost", lost, "X-Amz-Meta-Mtime: 1")
 	u := f.begin(t, "/b/joined")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", lost)
+	f.wantPartStored(t, u, lost)
 	reports, err := s.Stat(t.Context(), client.ContentID(merkle.Sum([]byte(lost))).String())
 	check(t, err)
 	slots := reports[0].Slots
@@ -255,6 +257,16 @@ func testCopyOfLostObject(t *testing.T) {
 	f.want(t, 503, "POST "+u, completion(partXML(1, lost))) // B2196: its hosts may be back within the grace.
 	awaitState("lost")
 	f.want(t, 400, "POST "+u, completion(partXML(1, lost)))
+
+	// B5125: rclone must not take it for the file that it is to move.
+	if shown := f.want(t, 200, "HEAD /b/lost", "").header; !strings.HasSuffix(shown.Get("ETag"), `-1"`) || shown.Get("X-Amz-Meta-Mtime") != "" {
+		t.Errorf("a lost object is shown with %v", shown)
+	}
+	var broken error
+	if strings.Contains(f.want(t, 200, "GET /b", "").body, fmt.Sprintf("%x&", md5.Sum([]byte(lost)))) {
+		broken = errors.New("it is listed with its size and MD5, which is all that rclone compares under --checksum")
+	}
+	knownbug.Shows(t, "B5125", broken)
 }
 
 // TestACompleteOutlastsItsCallersTimeout has the hosts keep the proofs waiting (B1504).
@@ -270,6 +282,7 @@ func TestACompleteOutlastsItsCallersTimeout(t *testing.T) {
 			etag := f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", i+1), data).header.Get("ETag")
 			parts[i] = types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &etag}
 		}
+		f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", len(parts)+1), data) // It is left out, and clears the last.
 		for _, host := range s.Hosts() {
 			check(t, host.Pause())
 		}
