@@ -110,7 +110,8 @@ func WithPartsAhead() Option { return func(o *options) { o.PartsAhead = true } }
 // Keepers that join later, some hosts, and the newest set that the network's key has signed,
 // are remembered beside the config, in a file of the same name
 // with ".keepers" added, if that can be written. The roots that [Client.Stat]
-// need not read again go in one with ".roots" added.
+// need not read again go in one with ".roots" added. One with ".marks" added records how far the keepers' catalog had come at the last
+// store or read of a name, so that keepers which have gone back to a backup answer [Unavailable], and never [NotFound] or with an old version.
 func Open(configPath string, opts ...Option) (*Client, error) {
 	cfg, err := config.LoadClient(configPath)
 	if err != nil {
@@ -127,7 +128,7 @@ func Open(configPath string, opts ...Option) (*Client, error) {
 // Close gives complaints about hosts a moment to reach a keeper, and then
 // closes the client's connections. Other calls must have returned.
 func (c *Client) Close() error {
-	c.parts().Core.Close()
+	c.parts().Close()
 	return nil
 }
 

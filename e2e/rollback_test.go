@@ -30,7 +30,7 @@ func TestAClientThatWasToldYesIsNotToldNeverAfterARollback(t *testing.T) {
 	await := func(o operator, status int, args ...string) {
 		t.Helper()
 		before(t, time.Now().Add(waitLimit), func() error {
-			if got := run(t, append(args, "--config", o.config, "--timeout", "2s")...); got.status != status {
+			if got := run(t, append(args, "--config", o.config)...); got.status != status {
 				return errors.New(got.String())
 			}
 			return nil
@@ -58,8 +58,8 @@ func TestAClientThatWasToldYesIsNotToldNeverAfterARollback(t *testing.T) {
 
 	stopKeeper, _ = startKeeper(), startHosts()
 	await(stranger, notFound, "stat", file.CID) // The keeper is sure again. For a reader that knows nothing, that is the limit.
-	for _, args := range [][]string{{"stat", file.CID}, {"get", file.CID}, {"ls", "n"}, {"put", "--name", "n", fileTree{"c": "refused"}.write(t)}} {
-		want(t, unavailable, append(args, "--config", alice.config, "--timeout", "2s")...)
+	for _, args := range [][]string{{"stat", file.CID}, {"get", "--timeout", "1s", file.CID}, {"ls", "n"}, {"put", "--timeout", "2s", "--name", "n", fileTree{"c": "refused"}.write(t)}} {
+		want(t, unavailable, append(args, "--config", alice.config)...)
 	}
 	if got := run(t, "status", "--config", alice.config); !strings.Contains(got.stdout.String(), "lacks writes") {
 		t.Errorf("status does not say why: %v", got)

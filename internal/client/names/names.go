@@ -82,8 +82,8 @@ func (ns *Names) Usage(ctx context.Context) (api.OwnUsage, error) {
 func askOfNames[Req, Reply any](ctx context.Context, ns *Names, call rpc.Call[Req, Reply], req Req) (Reply, error) {
 	for retry := core.UnlessHurried(ctx, ns.core.Timing().UntilDeadline(ctx)); ; {
 		reply, err := core.Ask(ctx, ns.core, call, req)
-		if errors.Is(err, api.ErrNamesUnsure) {
-			err = api.ErrNamesUnsure // A keeper did answer.
+		if refusal, ok := errors.AsType[api.KeeperRefusal](err); ok && errors.Is(refusal, api.ErrNamesUnsure) {
+			err = refusal.Unwrap() // A keeper did answer.
 		} else if errors.Is(err, api.ErrPartialList) {
 			return reply, api.ErrPartialList
 		}

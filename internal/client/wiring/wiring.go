@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/fetch"
 	"github.com/ferrowood/holdfast/internal/client/locate"
+	"github.com/ferrowood/holdfast/internal/client/marks"
 	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/client/streams"
 	"github.com/ferrowood/holdfast/internal/client/upload"
@@ -35,6 +36,7 @@ type Parts struct {
 	Names    *names.Names
 
 	roots verify.Roots
+	marks *marks.Jar
 }
 
 // Handle is what the public client embeds. It exports nothing, so that type gains no field or method.
@@ -61,6 +63,8 @@ func Connect[Option ~func(*Options)](c Client, self *identity.Self, keepers []rp
 	}
 	p := Of(c)
 	p.Core = core.New(self, keepers, o.Options)
+	p.marks = marks.New(self.Trust(), keepers)
+	p.Core.RPC.SetJar(p.marks)
 	p.Finder = locate.New(p.Core)
 	p.Fetcher = fetch.New(p.Core, p.Finder, spoolsAhead)
 	p.Uploader = upload.New(p.Core, p.Finder, &p.roots, spareSpools, o.AllowSecrets)
@@ -75,5 +79,12 @@ func (p *Parts) UseConfig(path string, cfg config.Client) error {
 		p.Names.Succession = *cfg.Succession
 	}
 	p.roots.Path = config.RootsFile(path)
+	p.marks.Open(config.MarksFile(path))
 	return p.Core.UseConfig(path, cfg.Invitation)
+}
+
+// Close closes the connections, and saves the marks that have come lately.
+func (p *Parts) Close() {
+	p.Core.Close()
+	p.marks.Flush()
 }

@@ -16,7 +16,7 @@ import (
 //	status says "sure"                  IsSure       the wait for hosts is over, and the witnesses answer
 //	a name's head, the list of names    IsBelieved   the catalog is founded, or known to have been lost
 //	purge                               IsSettled    the admin's word holds, and no packing list is awaited
-//	not_found                           JudgeMiss    the catalog was never lost
+//	not_found                           JudgeMiss    the catalog was never lost, and has the caller's marks
 //
 // A store claims nothing of the past, so it needs only that no other catalog can be believed afterwards: see CheckStore.
 
@@ -50,7 +50,7 @@ type Miss struct {
 
 // JudgeMiss catches up with the catalog. Its result holds for a search, of the lists and the unlisted files, that follows it.
 func (n *Node) JudgeMiss(ctx context.Context) Miss {
-	if v := n.View(); !n.IsSure(v) && !v.Generation.WasLost() || !n.KnowsAll(ctx) {
+	if v := n.View(); !n.IsSure(v) && !v.Generation.WasLost() || !n.KnowsAll(ctx) || n.CheckCallersMarks(ctx) != nil {
 		return Miss{}
 	}
 	g := n.Catalog.Generation()

@@ -54,6 +54,22 @@ func reopen(s *rig.Swarm, path string) {
 	s.Client = c
 }
 
+// ownName differs from [rig.Swarm.OpenName], which makes a new client.
+func ownName(s *rig.Swarm, text string) *client.Name {
+	n, err := s.Client.OpenName(text)
+	s.Must(err)
+	return n
+}
+
+func resume(s *rig.Swarm, from uint64) uint64 {
+	s.Helper()
+	r, err := ownName(s, "n").Resume(s.Context())
+	if s.Must(err); !r.Resumed || r.From != from {
+		s.Fatalf("%+v, and should have gone on from %d", r, from)
+	}
+	return r.Version
+}
+
 func readName(s *rig.Swarm, c *client.Client, text string) (version uint64, _ error) {
 	n, err := c.OpenName(text)
 	s.Must(err)
@@ -104,6 +120,9 @@ func TestAClientIsNotToldNeverOfItsFileAfterEveryMachineHasGoneBack(t *testing.T
 		reopen(s, path)
 		s.Must(s.Denial(f))
 		s.AwaitWarning("lacks writes")
+		if names, err := s.Client.Names(s.Context()); client.CodeOf(err) != client.Unavailable {
+			t.Errorf("the list of names is %v: %v", names, err)
+		}
 		if err := duplicate.Get(s.Context(), f.Cid, io.Discard); client.CodeOf(err) != client.Unavailable {
 			t.Errorf("for a client that was told that the file was there already: %v", err)
 		}
@@ -119,25 +138,22 @@ func TestAClientIsNotToldNeverOfItsFileAfterEveryMachineHasGoneBack(t *testing.T
 func TestAClientIsGivenNoOldHeadUntilALossIsDeclaredAndTheNameResumed(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
-		head, reader := s.Write(s.OpenName("n"), rig.Contents{"a": "1"}), s.ClientOf(s.Operator)
+		head, reader := s.Write(ownName(s, "n"), rig.Contents{"a": "1"}), s.ClientOf(s.Operator)
 		for range 3 { // From the second time on, the backup has a loss of its own.
 			rollBack := backUpAll(s)
-			wantHead(s, reader, s.Write(s.OpenName("n"), rig.Contents{"a": string(rig.Random(10))}))
-			s.Write(s.OpenName("new"), rig.Contents{"a": "1"})
+			wantHead(s, reader, s.Write(ownName(s, "n"), rig.Contents{"a": string(rig.Random(10))}))
+			s.Write(ownName(s, "new"), rig.Contents{"a": "1"})
 			rollBack()
 			wantNoHead(s, s.Client, "n", "new")
 			wantNoHead(s, reader, "n")
-			if names, err := s.Client.Names(s.Context()); client.CodeOf(err) != client.Unavailable {
-				t.Errorf("the list of names is %v: %v", names, err)
-			}
-			if _, err := s.Apply(s.OpenName("n"), s.Change("b", "1")); client.CodeOf(err) != client.Unavailable {
+			if _, err := s.Apply(ownName(s, "n"), s.Change("b", "1")); client.CodeOf(err) != client.Unavailable {
 				t.Errorf("a write on the old version: %v", err)
 			}
 
 			declareLoss(s)
-			head = s.Resume(head)
+			head = resume(s, head)
 			wantHead(s, reader, head)
-			_, err := s.OpenName("new").Resume(s.Context())
+			_, err := ownName(s, "new").Resume(s.Context())
 			s.Must(err)
 		}
 	})
@@ -146,11 +162,11 @@ func TestAClientIsGivenNoOldHeadUntilALossIsDeclaredAndTheNameResumed(t *testing
 func TestABackupsOwnLossDoesNotReplaceAMarkFromAfterALaterOne(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
-		s.Write(s.OpenName("n"), rig.Contents{"a": "1"})
+		s.Write(ownName(s, "n"), rig.Contents{"a": "1"})
 		declareLoss(s)
-		head, rollBack := s.Resume(1), backUpAll(s)
+		head, rollBack := resume(s, 1), backUpAll(s)
 		declareLoss(s)
-		s.Resume(head)
+		resume(s, head)
 		rollBack()
 		wantNoHead(s, s.Client, "n")
 	})
@@ -160,7 +176,7 @@ func TestRestartsAndNewSetsKeepAMarkValid(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
 		second := s.AddKeeper()
-		s.Write(s.OpenName("n"), rig.Contents{"a": "1"})
+		s.Write(ownName(s, "n"), rig.Contents{"a": "1"})
 		second.Stop()
 		s.Remove(second.Self)
 		s.RestartAndSettle()
@@ -188,7 +204,7 @@ func TestAClientThatCannotSaveItsMarksKeepsThemInMemory(t *testing.T) {
 func TestAStolenKeysFalseMarkEndsWithItsRevocation(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
-		s.Write(s.OpenName("n"), rig.Contents{"a": "1"})
+		s.Write(ownName(s, "n"), rig.Contents{"a": "1"})
 		thief, last := s.NewNode(s.Network.Keeper(), "127.0.0.1:0"), group.Mark{Generation: 1<<64 - 1, Revision: 1<<63 - 1}
 		server := rpc.NewServer(thief.Self, rpc.ServerOptions{})
 		api.Status.Handle(server, func(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {

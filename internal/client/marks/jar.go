@@ -1,4 +1,6 @@
-package core
+// Package marks keeps the marks that keepers give a client with each commit and head, and shows them with each call to a keeper.
+// So a catalog that has gone back to a backup unnoticed tells that client "unavailable", and not "never": see [api.ClientMark].
+package marks
 
 import (
 	"os"
@@ -13,12 +15,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// saveMarksAfter is how long a new mark waits to be saved, so that many stores share one write and none waits for it.
-const saveMarksAfter = time.Second
+// saveAfter is how long a new mark waits to be saved, so that many stores share one write and none waits for it.
+const saveAfter = time.Second
 
-// markJar keeps the client's [api.ClientMark]s, and shows them with each call to a keeper.
-// They are also kept in a file beside the config, if that can be written.
-type markJar struct {
+// Jar keeps the marks in memory, and in a file beside the config if that can be written. It is safe for concurrent use.
+type Jar struct {
 	trust      *identity.Trust
 	configured []rpc.Peer // keepers, which a config may name without a set
 
@@ -37,15 +38,20 @@ type savedMarks struct {
 	Marks   []api.ClientMark `cbor:"2,keyasint"`
 }
 
-// open comes before any call.
-func (j *markJar) open(path string) {
+// New returns an empty jar.
+func New(trust *identity.Trust, keepers []rpc.Peer) *Jar {
+	return &Jar{trust: trust, configured: keepers}
+}
+
+// Open gives the jar its file. It comes before any call.
+func (j *Jar) Open(path string) {
 	j.path = path
 	j.saved = j.load()
 	j.marks = j.saved
 }
 
 // Cookie implements [rpc.Jar].
-func (j *markJar) Cookie(to rpc.Peer) any {
+func (j *Jar) Cookie(to rpc.Peer) any {
 	if !slices.Contains(j.trust.Set().Keepers, to.ID) && !slices.ContainsFunc(j.configured, func(p rpc.Peer) bool { return p.ID == to.ID }) {
 		return nil
 	}
@@ -55,7 +61,7 @@ func (j *markJar) Cookie(to rpc.Peer) any {
 }
 
 // Receive implements [rpc.Jar].
-func (j *markJar) Receive(from rpc.Peer, decode func(any) error) {
+func (j *Jar) Receive(from rpc.Peer, decode func(any) error) {
 	var given api.NewMark
 	if decode(&given) != nil {
 		return
@@ -65,7 +71,7 @@ func (j *markJar) Receive(from rpc.Peer, decode func(any) error) {
 	defer j.mu.Unlock()
 	j.marks = withMark(without(j.marks, given.Replaces), given.Mark)
 	if j.path != "" && j.timer == nil {
-		j.timer = time.AfterFunc(saveMarksAfter, j.flush)
+		j.timer = time.AfterFunc(saveAfter, j.Flush)
 	}
 }
 
@@ -84,8 +90,8 @@ func withMark(marks []api.ClientMark, m api.ClientMark) []api.ClientMark {
 	return append(slices.Clone(marks[:min(len(marks), api.MaxClientMarks-1)]), m)
 }
 
-// flush saves the marks if they have changed, together with those that other processes have saved meanwhile.
-func (j *markJar) flush() {
+// Flush saves the marks if they have changed, together with those that other processes have saved meanwhile.
+func (j *Jar) Flush() {
 	j.saving.Lock()
 	defer j.saving.Unlock()
 	j.mu.Lock()
@@ -109,7 +115,7 @@ func (j *markJar) flush() {
 }
 
 // load returns nothing for a file that is missing or damaged.
-func (j *markJar) load() []api.ClientMark {
+func (j *Jar) load() []api.ClientMark {
 	var file savedMarks
 	if raw, err := os.ReadFile(j.path); err != nil || codec.Unmarshal(raw, &file) != nil || file.Network != j.trust.Network() {
 		return nil
@@ -118,7 +124,7 @@ func (j *markJar) load() []api.ClientMark {
 }
 
 // write does not sync, which would slow every short command. A client that loses the file is like one that has stored nothing.
-func (j *markJar) write(marks []api.ClientMark) error {
+func (j *Jar) write(marks []api.ClientMark) error {
 	f, err := os.CreateTemp(filepath.Dir(j.path), filepath.Base(j.path)+".*")
 	if err != nil {
 		return err
