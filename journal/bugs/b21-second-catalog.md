@@ -1,6 +1,6 @@
-# B21: if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files
+# B21: if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files to a client that was never told of them
 
-Status: partly fixed. Effect: wrong answer.
+Status: limit.
 
 ## How it showed
 Two members of three were down, and the admin went to one member; or the lone member was down, and the admin went to three. Those that had
@@ -25,6 +25,7 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
   until half of them have answered it. If no tally names them, as when a removed keeper signed it, it waits for the admin. `end-wait` lifts both conditions.
 - The old keepers go by answers that are up to four beats old, so the new ones wait for seven beats more.
 - Restored or replaced keepers deny no file, since [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md).
+- A client that has stored on the new keepers [has their mark](../clients-keep-marks.md), which the old ones lack, so they tell it `unavailable` (`TestAReplacedKeeperDeniesNoFileToTheClientThatStoredIt`).
 
 ## Why keepers cannot fix the rest
 The admin may run `end-wait` at the new keepers while the old ones run with a quorum of their witnesses. And new keepers that have an empty catalog, and that
@@ -61,7 +62,7 @@ No file was denied. After the network healed all 643 were read and verified. The
 
 ## What to do
 If you replace keepers that are only cut off, with most hosts on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones
-run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files, and given old versions of names, until the network heals. Nothing is deleted.
+run, or the new ones start empty and meet only new hosts, a client that has never stored or read a name at the new keepers, and asks only the old ones, is told `not_found` of the new files, and given old versions of names, until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.
 The guard against this has a price: after a lost catalog, stores are refused while over half of the witnesses are away, until they return or you run `end-wait`.
 
@@ -69,4 +70,4 @@ The guard against this has a price: after a lost catalog, stores are refused whi
 A model that wrote none of it tried to break it, by reading. It holds where the admin runs `end-wait`. It fails for new keepers that meet only new hosts, since they could wait for that word too. They now do, if the members have changed ([B2050](b2050-new-keepers-that-meet-only-new-hosts.md)).
 An empty copy of the same members cannot, or no new network would store before `end-wait`, as P28 says that it does.
 
-A later model found that the argument leaves out the client that stored the new file, which could remember that it has seen the other catalog. That is the untried fix of [B55](b55-the-admins-word.md), so this is an open bug, and no limit.
+A later model found that the argument leaves out the client that stored the new file, which could remember that it has seen the other catalog. It now does, as in [B55](b55-the-admins-word.md). For any other reader the argument stands.

@@ -1,10 +1,10 @@
-# B55: if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found`
+# B55: if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` for a client that was never told of them
 
-Status: partly fixed. Effect: wrong answer.
+Status: limit.
 
 ## How it showed
 Cases 1 to 3 were foreseen by models that read the code at f0f747d.
-These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is partly fixed.
+These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is fixed for every client that was told of the file or version.
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
 3. After a lost catalog an ID that was never stored is `unavailable` until the admin acts, though every host has been heard.
@@ -28,6 +28,8 @@ P16 and P17 cannot both hold after a loss, and P16 wins: [only a catalog that wa
 For case 2, a store is acknowledged only once [witnesses](../witnesses-of-each-write.md) have saved a mark of it. So it is no longer enough that the hosts were off since the backup, or that the backup is seconds old
 (`TestNothingIsAcknowledgedWithoutTheWitnesses`, `TestWitnessesShowThatADiskLacksOnlyTheLastWrite`).
 
+If the witnesses go back too, the client that stored the file still knows better. It [keeps the catalog's mark](../clients-keep-marks.md), and a keeper that lacks it tells that client `unavailable`.
+
 ## Why keepers cannot fix the rest
 The witnesses' disks may go back together with the keepers', while every host that knows better is away.
 No running machine then differs from one in a healthy network after a restart, so any rule that ever says `not_found` after a restart says it here.
@@ -46,7 +48,8 @@ After a loss, an ID that was never stored is `unavailable` for good.
 
 ## Tests
 In `internal/keeper/tests`: `TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile` for case 1, `TestAMissAfterALossHasItsOwnCauseAndIsNotRetried` for case 3, and `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` for case 4.
-`TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile` shows what is left, and is expected to fail.
+`TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile` shows what is left, for a client that knows nothing, and is expected to fail.
+`witnesses/client_marks_test.go` tests the client's marks, and `TestAClientThatWasToldYesIsNotToldNeverAfterARollback` in `e2e` does so on real processes.
 
 ## Attacked
 This was before the fix above, when `end-wait` took one more inventory of every host and then let keepers say `not_found`.
@@ -58,10 +61,9 @@ had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purg
 
 ## Known issue
 If the keepers and their witnesses are all restored from backups without `--restored`, while every host that knows of anything later is off, a newer file is `not_found`, and a name has an old version, until one of those hosts is back.
-Nothing is deleted. Always start restored keepers with `--restored`.
+A client that has stored or read a name since the backup, and still has its `.marks` file, is told `unavailable` instead. Nothing is deleted. Always start restored keepers with `--restored`.
 
 ## The argument, checked
 A model that wrote none of it tried to break it, by reading. It holds. The only difference left is the time, which a long power cut would explain as well, and no clock need be right (P74).
 
-A later model found that it holds only for a reader that knows nothing. The client that stored the file is a running machine that differs. It could save the catalog's mark with each commit and head,
-and take a denial from a keeper that lacks that mark for `unavailable`. A stolen key's false mark must then not block it for good. That has not been tried, so this is an open bug, and no limit.
+A later model found that it holds only for a reader that knows nothing. The client that stored the file is a running machine that differs. Its marks now mend that. For any other reader the argument stands.
