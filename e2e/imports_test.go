@@ -15,7 +15,7 @@ var order = strings.Fields(`
 	system/pause system/guard system/cpu system/disk system/sections system/logpipe system/dns system/recent system/buffers
 	rpc/latency rpc api config gather
 
-	client/errs client/streams client/core client/locate client/fetch client/scatter client/upload client/verify client/names client/wiring
+	client/errs client/streams client/marks client/core client/locate client/fetch client/scatter client/upload client/verify client/names client/wiring
 	client
 
 	host/link host/traffic host/nat host/shelf host/rebuild host/relay host/tags host
