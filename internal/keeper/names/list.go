@@ -22,6 +22,8 @@ func (s *Service) listNames(ctx context.Context, _ rpc.Caller, owner identity.ID
 	g, labels := s.Catalog.Generation(), s.Catalog.Labels(owner)
 	if !s.IsBelieved(g) || !knowsAll && g.MayLackHeads() {
 		return nil, api.ErrNamesUnsure
+	} else if err := s.CheckCallersMarks(ctx); err != nil {
+		return nil, err
 	} else if g.MayLackHeads() {
 		labels = append(labels, s.labelsOnShelves(ctx, owner)...)
 	}
