@@ -27,7 +27,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **partly fixed** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
-| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files | **partly fixed** |
+| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files to a client that was never told of them | **limit** |
 | [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
@@ -62,7 +62,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
-| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` | **partly fixed** |
+| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` for a client that was never told of them | **limit** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
@@ -807,6 +807,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5123](b5123-a-put-with-no-length-emptied-the-key.md) | a PUT with no length emptied the key | fixed |
 | [B5124](b5124-ended-files-raised-the-alert-for-unreadable-ones.md) | after a lost catalog, files that had ended raised the alert for unreadable ones | fixed |
 | [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move --checksum` deletes the last copy of an object that the network has lost | **partly fixed** |
+| [B5126](b5126-an-ended-object-came-back-with-a-later-copy.md) | an ended object came back when its bytes were stored under another key | fixed |
+| [B5127](b5127-an-empty-object-never-ends.md) | an empty object in a bucket with a term never ends | **open** |
+| [B5128](b5128-an-earlier-copy-ended-a-live-object-after-a-restore.md) | after a restore, an earlier copy's end made a live object absent | fixed |
+| [B5129](b5129-waiting-temporary-puts-took-every-turn.md) | temporary PUTs that waited for room took every turn of a front | fixed |
 | [B5160](b5160-revoking-a-successor-signed-no-checkpoint.md) | `operator revoke` of a successor's key signed no checkpoint, and exited 0 | fixed |
 | [B5161](b5161-a-host-that-was-off-never-found-new-keepers.md) | a host that was off while its keepers were replaced never joined again | fixed |
 | [B5162](b5162-a-late-keeper-lost-the-recovered-catalog-again.md) | a keeper that was restored after the others lost the recovered catalog again | fixed |
