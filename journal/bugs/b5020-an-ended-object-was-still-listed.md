@@ -30,7 +30,6 @@ P563 said that an ended object "is 410 `Expired` and stays in listings". It is n
 - Every listing passes over the ended rows in its range again. A million took 16 s, with three keepers and a front on four busy cores. So a page ends after 20 s of that. In v1 it goes on until it has a key, since some clients take an empty page for the end.
 - A temporary row is absent after its term even if the same bytes are stored for good elsewhere. The commands still read it then.
 - The seal can come 1/16 of a term after a small file's store. So a tool can still trust an object for that long after its end, as it can a second before it.
-- Keepers' readings of the catalog's clock differ by up to a minute after one restarts. An object that is past its end may go from 404 to 200 and back meanwhile. A model that tested this saw it for up to 4 s.
 
 ## Tests
 `keeper/tests/terms/ended_test.go`, `TestAnObjectThatHasEndedIsAbsent` and `BenchmarkListingPastAMillionEndedRows` in `s3/cmd/holdfast-s3`, `TestRcloneStoresAgainWhatHasEnded` in `s3/clients`, and the check's scenario `terms`.

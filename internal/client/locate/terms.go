@@ -8,7 +8,9 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/client/core"
+	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Terms asks the keepers whether the terms of some files are past. One keeper's word will do for a term that is running.
@@ -29,7 +31,9 @@ func isUnknown(r api.TermReport) bool { return !r.State.IsRunning() && !r.State.
 func (f *Finder) askTerms(ctx context.Context, files []api.TemporaryFile, reports []api.TermReport) error {
 	for retry := core.UnlessHurried(ctx, f.core.Timing().Briefly()); ; {
 		told, err := core.Ask(ctx, f.core, api.Terms, files)
-		if err != nil {
+		if code := errs.CodeOf(err); code == rpc.Failed || code == rpc.NotFound {
+			return errs.Because(err, rpc.Unavailable, "the keepers do not answer questions about terms, and may need an upgrade")
+		} else if err != nil {
 			return err
 		}
 		needed := f.core.Keepers.DenialsNeeded()

@@ -63,7 +63,7 @@ func (e termEvidence) state(miss node.Miss) api.TermState {
 }
 
 func (s *Service) evidenceOn(v *view.View, f api.TemporaryFile) termEvidence {
-	ends, clock := time.Unix(f.EndsS, 0), s.Catalog.Clock()
+	ends, clock := time.Unix(f.EndsS, 0), s.Catalog.WrittenClock()
 	listed, unlisted := s.Catalog.Find(f.CID), s.Catalog.FindUnlisted(f.CID, 1)
 	e := termEvidence{datePast: f.EndsS != 0 && time.Now().After(ends), inParts: true}
 	isOwn := func(found catalog.Found) bool {

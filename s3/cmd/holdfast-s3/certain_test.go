@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
 // TestAnswersThatToolsActOn has the answers after which a tool deletes something, or keeps its old copy.
@@ -186,4 +188,28 @@ func testStalledTemporaryUploads(t *testing.T, f server) {
 		}
 	}
 	f.want(t, 200, "PUT /history/block", random(200_000))
+}
+
+// B5125. While a keeper is silent, each report on a piece takes the others a second.
+func TestAHeadDoesNotWaitForEveryPieceWhileAKeeperIsSilent(t *testing.T) {
+	t.Parallel()
+	s := startSwarmWith(t, swarm.Options{Hosts: 4, Keepers: 3, K: 2, N: 4})
+	f := startFront(t, s.Config)
+	c, err := client.Open(s.Config)
+	check(t, err)
+	defer c.Close()
+	name, err := c.OpenName("b")
+	check(t, err)
+	piece, err := c.Upload(t.Context(), strings.NewReader("piece"), client.WithoutPacking())
+	check(t, err)
+	_, err = name.Apply(t.Context(), client.Change{Object: client.Object{Key: "large", Content: client.Join(slices.Repeat([]client.Content{piece}, 10_000)...)}})
+	check(t, err)
+
+	keeper := s.Keepers()[2]
+	check(t, keeper.Pause())
+	defer func() { check(t, keeper.Resume()) }()
+	f.unsigned().untilSure("HEAD /b/large", "") // It may have been the leader.
+	if began := time.Now(); f.untilSure("HEAD /b/large", "").status != 200 || time.Since(began) > 20*time.Second {
+		t.Errorf("it took %v", time.Since(began))
+	}
 }

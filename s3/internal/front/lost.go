@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,15 +36,29 @@ func isWritersHead(request context.Context) bool {
 	return r.IsHead() && len(r.Request.Header.Peek("Authorization")) > 0
 }
 
+// lossSearch is how long a HEAD looks for a lost piece. While a keeper is silent, the report on each takes a second.
+const lossSearch = 3 * time.Second
+
+// seemsLost reports whether some of a content is found to be lost within [lossSearch].
+func (f *front) seemsLost(content client.Content) bool {
+	ctx, cancel := context.WithTimeout(f.life, lossSearch)
+	defer cancel()
+	_, found := f.lostPiece(ctx, content)
+	return found
+}
+
 type lostError struct{ cid client.ContentID }
 
 func (e lostError) Error() string { return e.cid.String() + " is lost" }
 
 // lostPiece returns a stored file of a content that the keepers know is lost. It finds none if they do not answer.
-func (f *front) lostPiece(content client.Content) (_ client.ContentID, found bool) {
-	checks, ctx := errgroup.WithContext(client.WithoutRetries(f.life))
+func (f *front) lostPiece(ctx context.Context, content client.Content) (_ client.ContentID, found bool) {
+	checks, ctx := errgroup.WithContext(client.WithoutRetries(ctx))
 	checks.SetLimit(32)
 	for _, piece := range content.Pieces() {
+		if ctx.Err() != nil {
+			break
+		}
 		checks.Go(func() error {
 			report, err := f.client.QuickStat(ctx, piece.In.CID)
 			if err == nil && report.State == "lost" && (report.Root == piece.In.Root || len(report.Roots) <= 1) || errors.Is(err, client.ErrCatalogLost) {

@@ -37,10 +37,8 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 	if err != nil {
 		return nil, o.Content, 0, err
 	}
-	if o = f.asShown(*in.Bucket, o); isWritersHead(request) {
-		if _, isLost := f.lostPiece(o.Content); isLost {
-			o = unmatchable(o)
-		}
+	if o = f.asShown(*in.Bucket, o); isWritersHead(request) && f.seemsLost(o.Content) {
+		o = unmatchable(o)
 	}
 	h := headersOf(o)
 	out := &s3.GetObjectOutput{
