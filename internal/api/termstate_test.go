@@ -1,3 +1,0 @@
-package api
-
-func init() { calls = append(calls, Terms) }
