@@ -811,6 +811,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5127](b5127-an-empty-object-never-ends.md) | an empty object in a bucket with a term never ends | **open** |
 | [B5128](b5128-an-earlier-copy-ended-a-live-object-after-a-restore.md) | after a restore, an earlier copy's end made a live object absent | fixed |
 | [B5129](b5129-waiting-temporary-puts-took-every-turn.md) | temporary PUTs that waited for room took every turn of a front | fixed |
+| [B5130](b5130-an-ended-object-flickered.md) | after a keeper's restart, an ended object went from 404 to 200 and back | fixed |
 | [B5160](b5160-revoking-a-successor-signed-no-checkpoint.md) | `operator revoke` of a successor's key signed no checkpoint, and exited 0 | fixed |
 | [B5161](b5161-a-host-that-was-off-never-found-new-keepers.md) | a host that was off while its keepers were replaced never joined again | fixed |
 | [B5162](b5162-a-late-keeper-lost-the-recovered-catalog-again.md) | a keeper that was restored after the others lost the recovered catalog again | fixed |
