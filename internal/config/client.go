@@ -76,7 +76,7 @@ func MarksFile(configPath string) string { return configPath + ".marks" }
 func ClientFiles(configPath string) (files []string) {
 	const mostLinks = 255
 	for range mostLinks {
-		files = append(files, configPath, learnedFile(configPath), RootsFile(configPath))
+		files = append(files, configPath, learnedFile(configPath), RootsFile(configPath), MarksFile(configPath))
 		target, err := os.Readlink(configPath)
 		if err != nil {
 			break

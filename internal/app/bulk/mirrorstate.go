@@ -54,7 +54,7 @@ func (m *mirror) checkUnchanged(ctx context.Context, sources []*walked) error {
 			return err
 		}
 	}
-	again := &Store{Exclude: m.Exclude, Except: m.Except, Skipped: func(string) {}, mirrors: true}
+	again := &Store{Exclude: m.Exclude, Except: m.Except, ExceptPaths: m.ExceptPaths, Skipped: func(string) {}, mirrors: true}
 	for _, then := range sources {
 		now := again.newWalked(then.path, then.info)
 		for _, e := range again.walk(ctx, now, now.path, "", nil) {

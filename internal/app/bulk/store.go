@@ -54,6 +54,8 @@ type Store struct {
 	Skipped func(path string)
 	// Except is the files to pass over: those that Report writes to, and the config.
 	Except []fs.FileInfo
+	// ExceptPaths is more of those. The client may make or replace them during the run, so they are known by folder and name.
+	ExceptPaths []string
 	// Exclude matches the files and folders to leave out, of which nobody is told.
 	Exclude  Globs
 	Progress Progress
@@ -172,6 +174,19 @@ func (s *Store) removes(u upload) bool { return s.Remove && u.path != Stdin }
 
 func (s *Store) excepts(info fs.FileInfo) bool {
 	return slices.ContainsFunc(s.Except, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
+}
+
+// exceptsName reports whether a folder's file is one of ExceptPaths, or the temporary file that is to replace one.
+func (s *Store) exceptsName(folder, name string) bool {
+	return slices.ContainsFunc(s.ExceptPaths, func(path string) bool {
+		dir, base := filepath.Split(path)
+		if name != base && (!strings.HasPrefix(name, ".") || !strings.HasPrefix(name[1:], base+"-")) {
+			return false
+		}
+		its, _ := os.Stat(dir + ".") // SameFile is false of nil.
+		this, _ := os.Stat(folder)
+		return os.SameFile(its, this)
+	})
 }
 
 func (s *Store) resemblesExcepted(info fs.FileInfo) bool {

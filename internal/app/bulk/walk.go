@@ -153,11 +153,11 @@ func (s *Store) walk(ctx context.Context, top *walked, folder, prefix string, fo
 			if found = s.walk(ctx, top, path, name+"/", found); len(found) == before && s.mirrors {
 				top.empty[name] = true
 			}
-		case err != nil:
-			found = append(found, failure(path, name, err))
-		case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 || s.excepts(info):
+		case s.exceptsName(folder, file.Name()), err == nil && (info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 || s.excepts(info)):
 			s.Skipped(path)
 			top.skipped = append(top.skipped, name)
+		case err != nil:
+			found = append(found, failure(path, name, err))
 		case !info.Mode().IsRegular():
 			found = append(found, failure(path, name, errNotFollowed))
 		default:

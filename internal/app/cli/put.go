@@ -106,7 +106,8 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 			job := &bulk.Store{Sink: c, Term: *term, Exclude: globs, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
 			// The config has the operator's key, and with the keepers remembered beside it may be the only way to the swarm.
 			path, _ := flags.config.path() // The client has just been opened from it.
-			for _, own := range config.ClientFiles(path) {
+			job.ExceptPaths = config.ClientFiles(path)
+			for _, own := range job.ExceptPaths {
 				if err := job.CheckSpelling(own); err != nil {
 					return err
 				} else if info, err := os.Stat(own); err == nil {

@@ -125,7 +125,7 @@ func (j *Jar) load() []api.ClientMark {
 
 // write does not sync, which would slow every short command. A client that loses the file is like one that has stored nothing.
 func (j *Jar) write(marks []api.ClientMark) error {
-	f, err := os.CreateTemp(filepath.Dir(j.path), filepath.Base(j.path)+".*")
+	f, err := os.CreateTemp(filepath.Dir(j.path), "."+filepath.Base(j.path)+"-*")
 	if err != nil {
 		return err
 	}
