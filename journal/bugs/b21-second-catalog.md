@@ -1,6 +1,6 @@
-# B21: if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files to a client that was never told of them
+# B21: if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files to a client that has no mark of them
 
-Status: limit.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 Two members of three were down, and the admin went to one member; or the lone member was down, and the admin went to three. Those that had
@@ -71,3 +71,4 @@ A model that wrote none of it tried to break it, by reading. It holds where the 
 An empty copy of the same members cannot, or no new network would store before `end-wait`, as P28 says that it does.
 
 A later model found that the argument leaves out the client that stored the new file, which could remember that it has seen the other catalog. It now does, as in [B55](b55-the-admins-word.md). For any other reader the argument stands.
+It is open for the same clients as B55, which have read a file and got no mark.

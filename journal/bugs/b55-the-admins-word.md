@@ -1,10 +1,10 @@
-# B55: if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` for a client that was never told of them
+# B55: if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` for a client that has no mark of them
 
-Status: limit.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 Cases 1 to 3 were foreseen by models that read the code at f0f747d.
-These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is fixed for every client that was told of the file or version.
+These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is fixed for a client that has stored the file or read the name, and could save its mark.
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
 3. After a lost catalog an ID that was never stored is `unavailable` until the admin acts, though every host has been heard.
@@ -67,3 +67,6 @@ A client that has stored or read a name since the backup, and still has its `.ma
 A model that wrote none of it tried to break it, by reading. It holds. The only difference left is the time, which a long power cut would explain as well, and no clock need be right (P74).
 
 A later model found that it holds only for a reader that knows nothing. The client that stored the file is a running machine that differs. Its marks now mend that. For any other reader the argument stands.
+
+A model that tested the marks showed that this is not yet all that a client could know. A client that has only run `get`, `stat` or `verify` gets no mark, and one whose config's folder is read-only keeps none from one command to the next.
+Both were told `not_found` after a rollback. That could be mended, so the bug is open.
