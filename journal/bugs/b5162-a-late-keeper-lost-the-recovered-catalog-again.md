@@ -9,8 +9,8 @@ Every name was unavailable again, and `status` asked for `end-wait` again.
 
 **Cause.** The guard on the flag (B1810, B5041) looked only for a catalog that was never lost. On any other, the flag always counted a new loss.
 
-**Fix.** If other keepers are at work on a catalog that has been confirmed, or counted as lost, since it last started from disks, this keeper's disk has no part in it.
-On a sound catalog the flag is then refused, as before. On a lost one it changes nothing, and the keeper runs.
+**Fix.** If other keepers are at work on a catalog that has been counted as lost since it last started from disks, the flag changes nothing, and the keeper runs.
+If all of them have restarted since that loss, it still counts a new one: see B5163.
 
 **Cost.** None was seen.
 

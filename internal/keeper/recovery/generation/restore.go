@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/ferrowood/holdfast/internal/keeper/belief"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
@@ -30,13 +29,16 @@ func (s *Service) Restoring() bool { return s.restored.Load() }
 // declareRestore begins a generation that has gone back in time. No host may be able to show
 // that, if the hosts in reach were restored too.
 func (s *Service) declareRestore(ctx context.Context) error {
-	switch g := s.Catalog.Generation(); {
+	g, hasJoinedOthers := s.Catalog.Generation(), len(s.Catalog.Keepers()) > 1
+	switch {
 	case !s.restored.Load() || s.refused.Load():
 		return nil
-	case s.hasJoinedOthers(g) && g.NeverLost():
+	case hasJoinedOthers && g.NeverLost() && (g.HasWord() || g.SuspendedByRemoval()):
+		// Hosts have confirmed the catalog since it last started from disks, so nothing of this keeper's has gone into it.
 		s.refused.Store(true)
 		return nil
-	case s.hasJoinedOthers(g) && g.WasLost(): // A second loss would only have every name resumed again.
+	case hasJoinedOthers && g.WasLost() && g.UnbrokenSinceLoss():
+		// A loss has been counted since the catalog last started from disks. A second would only have every name resumed again.
 		s.Log.Info("the other keepers have already counted their catalog as lost, so --restored changes nothing")
 	default:
 		if err := s.Catalog.NewGeneration(ctx, true); err != nil {
@@ -46,12 +48,6 @@ func (s *Service) declareRestore(ctx context.Context) error {
 	}
 	s.restored.Store(false)
 	return s.Files().Remove(restoredFile)
-}
-
-// hasJoinedOthers reports whether other keepers are at work on a catalog that its hosts have confirmed, or that has
-// been counted as lost, since it last started from disks. Nothing of this keeper's disk can then be unaccounted for.
-func (s *Service) hasJoinedOthers(g belief.Generation) bool {
-	return len(s.Catalog.Keepers()) > 1 && (g.HasWord() || g.SuspendedByRemoval() || g.WasLost() && g.UnbrokenSinceLoss())
 }
 
 // ErrNeedlessRestore ends a keeper that would have a sound catalog count as lost.

@@ -79,25 +79,45 @@ func TestANeedlessRestoreIsRefusedJustAfterARemoval(t *testing.T) {
 	})
 }
 
+// recoverName returns a swarm whose catalog has been lost, and whose one name has been resumed since.
+func recoverName(t *testing.T) *rig.Swarm {
+	s := rig.NewSwarm(t)
+	s.Write(s.OpenName("n"), rig.Contents{"a": "1"})
+	s.LoseCatalog()
+	s.AwaitSure()
+	s.EndWait()
+	s.Resume(1)
+	return s
+}
+
+func addRestoredKeeper(s *rig.Swarm) {
+	ip, _, _ := net.SplitHostPort(s.Keeper.Addr)
+	late := s.NewNode(s.Network.Keeper(), net.JoinHostPort(ip, "0"))
+	late.Restored, late.Run = true, s.RunKeeper(late, s.Cluster)
+	s.Start(late)
+	s.Await("the late keeper to work", func() bool { return s.IsWorking(late) })
+	time.Sleep(s.Deadline.Grace())
+}
+
 // B5162. The runbook has each keeper started with --restored, and one machine may be ready long after the others.
 func TestAKeeperThatIsRestoredAfterTheRecoveryLosesNothingMore(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := rig.NewSwarm(t)
-		s.Write(s.OpenName("n"), rig.Contents{"a": "1"})
-		s.LoseCatalog()
-		s.AwaitSure()
-		s.EndWait()
-		s.Resume(1)
-
-		ip, _, _ := net.SplitHostPort(s.Keeper.Addr)
-		late := s.NewNode(s.Network.Keeper(), net.JoinHostPort(ip, "0"))
-		late.Restored, late.Run = true, s.RunKeeper(late, s.Cluster)
-		s.Start(late)
-		s.Await("the late keeper to work", func() bool { return s.IsWorking(late) })
-		time.Sleep(s.Deadline.Grace())
+		s := recoverName(t)
+		addRestoredKeeper(s)
 		if r := s.AwaitSure(); r.AwaitsAdmin {
 			t.Errorf("status warns %q", r.Warnings)
 		}
 		s.Write(s.OpenName("n"), rig.Contents{"a": "2"})
+	})
+}
+
+// B5163. The disks from which the catalog has started since its last loss may be the backup that the admin means.
+func TestARestoreCountsOnACatalogThatHasRestartedSinceItsLoss(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := recoverName(t)
+		s.RestartAndSettle()
+		s.Write(s.OpenName("n"), rig.Contents{"a": "2"})
+		addRestoredKeeper(s)
+		s.AwaitNeedsResume("highest version found")
 	})
 }
