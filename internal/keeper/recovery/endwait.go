@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -34,6 +35,8 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, req api.EndWaitRequ
 	switch {
 	case !ended.Waiting:
 	case incomplete && v.Asking: // What seems to be missing may only not have been asked for.
+		return api.WaitEnded{}, errStillAsking
+	case g.NeverLost() && s.missesWitnessesInReach(ctx, v):
 		return api.WaitEnded{}, errStillAsking
 	case g.WasLost() && v.RivalMayHaveQuorum() && !req.AcceptLoss:
 		return api.WaitEnded{}, mayHaveRival(ended)
@@ -80,6 +83,25 @@ func (s *Service) countMissing(ctx context.Context, v *view.View) (missing api.W
 	}
 	missing.Waiting, missing.HostsUnheard = missing.Waiting || incomplete, len(hosts)
 	return missing, incomplete
+}
+
+// missesWitnessesInReach reports whether too few witnesses have answered lately, though enough are not away. It calls
+// them now, since their silence may be the keepers' own: a pause, a lost quorum or a cut that has just ended.
+func (s *Service) missesWitnessesInReach(ctx context.Context, v *view.View) bool {
+	missed := v.MissedWitnesses(time.Now().Add(-s.Deadline.HeardLately()))
+	answered := make([]identity.ID, len(missed))
+	var calls sync.WaitGroup
+	for i, h := range missed {
+		calls.Go(func() {
+			if record, known := s.Catalog.HostByID(h.Host); !known {
+				return
+			} else if _, err := node.Ask(ctx, s.Node, s.Deadline.CallTimeout()/2, api.Echo, record.Peer, rpc.None{}); err == nil {
+				answered[i] = h.Host
+			}
+		})
+	}
+	calls.Wait()
+	return len(missed) > 0 && v.WitnessesInReach(answered)
 }
 
 // isFirstCatalog reports whether a catalog may be founded. Release 0f04413 kept no note in the admin's

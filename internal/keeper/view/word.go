@@ -76,6 +76,13 @@ func (v *View) WantsWord(set identity.Set) bool {
 	return v.LacksEvidence(set) && (v.Generation.WordWanted() || v.LostWitnesses() || !v.Asking)
 }
 
+// WitnessesInReach reports whether enough witnesses for the catalog to be believed have been silent for less than a grace, or are among some that have just answered.
+func (v *View) WitnessesInReach(answered []identity.ID) bool {
+	return v.witnessesThat(func(h *Host) bool {
+		return !h.Retired() && v.CanTestify(h) && (!h.Stale || slices.Contains(answered, h.Record.Peer.ID))
+	}) >= v.quorum.Read
+}
+
 // WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in
 // which hosts that this catalog has never known join again, and may show that its disks were old.
 func (v *View) WordResumes(set identity.Set, d settings.Deadline) bool {
