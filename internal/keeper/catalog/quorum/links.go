@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -29,7 +30,20 @@ const (
 
 // links knows when each other member's streams last brought a byte.
 type links struct {
-	heard sync.Map // peer address to time.Time
+	heard sync.Map // stream to time.Time
+}
+
+// stream is one of the two that a member sends: heartbeats can go on arriving while writes do not.
+type stream struct{ peerAddr, path string }
+
+// heardAt returns when the more silent of a member's streams last brought a byte, or zero if none has.
+func (l *links) heardAt(peerAddr string) (at time.Time) {
+	for key, value := range l.heard.Range {
+		if last := value.(time.Time); key.(stream).peerAddr == peerAddr && (at.IsZero() || last.Before(at)) {
+			at = last
+		}
+	}
+	return at
 }
 
 // limitLinks gives stall limits to the connections that an etcd dials, which must not have been started.
@@ -99,7 +113,7 @@ type notingTransport struct {
 func (t notingTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	res, err := t.Transport.RoundTrip(req)
 	if err == nil && res.StatusCode == http.StatusOK {
-		res.Body = notingBody{res.Body, func() { t.links.heard.Store(req.URL.Host, time.Now()) }}
+		res.Body = notingBody{res.Body, func() { t.links.heard.Store(stream{req.URL.Host, req.URL.Path}, time.Now()) }}
 	}
 	return res, err
 }
@@ -117,7 +131,7 @@ func (b notingBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Unheard returns the members from which this one's etcd has had nothing for [UnheardAfter]. It returns none while that is not running.
+// Unheard returns the members from which this one's etcd has had nothing on some stream for [UnheardAfter]. It returns none while that is not running.
 func (n *Node) Unheard() (members []identity.ID) {
 	n.mu.Lock()
 	s := n.server
@@ -125,7 +139,7 @@ func (n *Node) Unheard() (members []identity.ID) {
 	for i, m := range n.cfg.Members {
 		if s == nil || i == n.index {
 			continue
-		} else if last, _ := s.links.heard.LoadOrStore(m.PeerAddr, s.started); time.Since(last.(time.Time)) > UnheardAfter {
+		} else if time.Since(cmp.Or(s.links.heardAt(m.PeerAddr), s.started)) > UnheardAfter {
 			members = append(members, m.Peer.ID)
 		}
 	}

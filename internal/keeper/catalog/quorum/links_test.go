@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,8 @@ import (
 type cuts struct {
 	mu      sync.Mutex
 	between [2]netip.Addr // an address that is not valid stands for every member
+
+	spared atomic.Int64 // packets of up to so many bytes pass all the same
 }
 
 func (c *cuts) set(a, b netip.Addr) {
@@ -48,7 +51,7 @@ func (c *cuts) front(t *testing.T, addr string) string {
 		ipOf := func(conn net.Conn) netip.Addr { return netip.MustParseAddrPort(conn.RemoteAddr().String()).Addr() }
 		for packet := make([]byte, 64<<10); ; {
 			n, err := from.Read(packet)
-			if c.stalls(ipOf(from), ipOf(to)) {
+			if c.stalls(ipOf(from), ipOf(to)) && (err != nil || int64(n) > c.spared.Load()) {
 				<-t.Context().Done()
 			}
 			if _, lost := to.Write(packet[:n]); err != nil || lost != nil || t.Context().Err() != nil {
@@ -137,4 +140,23 @@ func TestMembersSayWhomTheirEtcdHasNotHeard(t *testing.T) {
 	awaitUnheard(true)
 	paths.set(netip.Addr{}, netip.Addr{})
 	awaitUnheard(false)
+}
+
+// B5165. Heartbeats and writes have a stream each, and only the second stalls.
+func TestAMemberThatGetsHeartbeatsAndNoWritesSaysSo(t *testing.T) {
+	c, paths := startBehindCuts(t)
+	time.Sleep(quorum.UnheardAfter / 4) // for the streams to be made
+	leader := leaderOf(t, c)
+	follower, client := (leader+1)%3, c.Dial(c.NewKeeper(), leader)
+	paths.spared.Store(1200)
+	paths.set(c.Configs[follower].Listen, netip.Addr{})
+	retry(t, "have the follower miss the leader", func(ctx context.Context) error {
+		time.Sleep(500 * time.Millisecond) // Etcd would use the other stream once the first is full.
+		if _, err := client.Put(ctx, "key", strings.Repeat("x", 10_000)); err != nil {
+			return err
+		} else if !slices.Contains(c.Nodes[follower].Unheard(), c.Configs[leader].Self.ID()) {
+			return errors.New("it counts the leader as heard")
+		}
+		return nil
+	})
 }
