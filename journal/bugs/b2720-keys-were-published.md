@@ -12,7 +12,7 @@ Only the command searched, only files, and only for Holdfast's own keys.
 `client` searches all that it is given, and knows the usual key files, also in a plain tar. See [the design](../keeping-secrets-out.md), which has the costs.
 
 ## What is left
-If the Complete of an S3 upload leaves out a part by which later ones were searched, a key in those may have left before the refusal. P334's scope says so.
+If the Complete of an S3 upload leaves out a part by which later ones were searched, a key in those may have left before the refusal. That is open as [B5153](b5153-a-key-leaves-if-a-complete-omits-a-part.md).
 The client's own key and S3 secret no longer depend on that: each part is searched for them, with its neighbours, before it is stored. Only halves that were sent in parts which were not neighbours can leave, and the Complete that would join them is refused.
 For other keys it needs an upload too large to be held, of a tar, whose parts as sent are no such tar. To store nothing before the Complete would end it, but takes a disk as large as the upload.
 

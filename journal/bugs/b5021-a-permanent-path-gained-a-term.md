@@ -15,7 +15,7 @@ Only `put` kept the rule, by the row that it had read at its start, and only if 
 ## What it costs
 - Where the two contents have one size and are cut differently, the new one is read back up to the first piece that differs. That client's other writes to the name wait meanwhile.
 - A write with a term fails in a gap, since the row there is not known.
-- An S3 PUT of such bytes still answers with `x-amz-expiration`, which is less than is true. HEAD and GET then have none.
+- An S3 PUT of such bytes still answers with `x-amz-expiration`, which is less than is true. HEAD and GET then have none. That is open as [B5154](b5154-a-permanent-put-names-an-end.md).
 
 P563 said that `--keep` "gives a term to that bucket's new objects and to no others". It gains: "A key that has the same bytes for good stays so."
 

@@ -30,8 +30,13 @@ So the note also counts the mounted sources, outlasts a `put`, and says how far 
 - A second walk. Those files, unchanged, took 3.5 to 4.4 s in three runs on three busy cores, and 3.3 to 3.7 s before. A mirror of a folder that is in use now fails unless what changes is excluded.
 - A folder that is no longer a mount point on purpose needs an `rm` of the files that have gone with that.
 
-P582 was: "`put --mirror` changes nothing if a folder in the source has been empty since before its files were stored." It is now: "`put --mirror` changes nothing if a missing file was, at the last mirror, under a mount point in the source that is none now, or was in a folder that is empty and not known to be on its disk."
+P582 stands: "`put --mirror` changes nothing if a folder in the source has been empty since before its files were stored." The fix adds to it: "`put --mirror` changes nothing if a missing file was, at the last mirror, under a mount point in the source that is none now, or was in a folder that is empty and not known to be on its disk."
+Those words do not replace the old ones, which also cover a container that is given its source as a mount. There the fix breaks P582. The one exception that is meant is a folder that is known to be on its disk, and was drained.
 P344 gains: "a file in it changes meanwhile".
+
+## What is left
+- [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md): a disk above the source protects only empty folders, and a container that is given the source as a mount cannot tell at all.
+- [B5152](b5152-a-mirror-misses-a-hidden-mapping.md): writes through `mmap` by a process that the mirror may not look at.
 
 ## Tests
 `TestAMirrorTellsAnUnmountedDiskFromADrainedFolder` in `e2e` uses real bind mounts. `TestAMirrorOfAFolderThatChangesMakesNoVersion` and `TestAMirrorSeesAWriteThroughAMapping` are in `internal/keeper/tests/names`. On other systems than Linux the code was only compiled.
