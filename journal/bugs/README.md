@@ -27,7 +27,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **partly fixed** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
-| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files to a client that was never told of them | **limit** |
+| [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files to a client that has no mark of them | **partly fixed** |
 | [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
@@ -62,7 +62,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **limit** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **limit** |
 | [B54](b54-one-owner-many-hosts.md) | in an open network, or with an invitation, one owner of enough hosts can take a file | **limit** |
-| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` for a client that was never told of them | **limit** |
+| [B55](b55-the-admins-word.md) | if the keepers and most hosts are all put back from backups without `--restored`, newer files are `not_found` for a client that has no mark of them | **partly fixed** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
@@ -812,9 +812,18 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5128](b5128-an-earlier-copy-ended-a-live-object-after-a-restore.md) | after a restore, an earlier copy's end made a live object absent | fixed |
 | [B5129](b5129-waiting-temporary-puts-took-every-turn.md) | temporary PUTs that waited for room took every turn of a front | fixed |
 | [B5130](b5130-an-ended-object-flickered.md) | after a keeper's restart, an ended object went from 404 to 200 and back | fixed |
+| [B5150](b5150-a-restore-into-a-folder-with-no-record.md) | `get --name` can mix two versions, with exit 0, in a folder that was moved or that an earlier release restored | **open** |
+| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` can remove an unmounted disk's files from the name, in a container or if the disk is above the source | **open** |
+| [B5152](b5152-a-mirror-misses-a-hidden-mapping.md) | `put --mirror` misses writes through `mmap` by another user or container, and can store a state that never existed | **open** |
+| [B5153](b5153-a-key-leaves-if-a-complete-omits-a-part.md) | a private key in a large tar can be published through S3, if the upload is completed without one of its parts | **open** |
+| [B5154](b5154-a-permanent-put-names-an-end.md) | the answer to an S3 PUT can give an expiry date for an object that stays for good | **open** |
+| [B5155](b5155-a-dry-run-does-not-ask-for-room.md) | `put --dry-run` says "would store" of a file that the quota or the allowance will refuse | **open** |
 | [B5160](b5160-revoking-a-successor-signed-no-checkpoint.md) | `operator revoke` of a successor's key signed no checkpoint, and exited 0 | fixed |
 | [B5161](b5161-a-host-that-was-off-never-found-new-keepers.md) | a host that was off while its keepers were replaced never joined again | fixed |
 | [B5162](b5162-a-late-keeper-lost-the-recovered-catalog-again.md) | a keeper that was restored after the others lost the recovered catalog again | fixed |
+| [B5163](b5163-a-true-restore-was-ignored-on-a-lost-catalog.md) | a true `--restored` was ignored on a catalog that had been lost before | fixed |
+| [B5164](b5164-end-wait-took-the-keepers-silence-for-the-hosts.md) | `end-wait` took the keepers' own silence for the hosts' | fixed |
+| [B5165](b5165-status-missed-a-member-whose-writes-stalled.md) | `status` did not warn of a member that got heartbeats and no writes | fixed |
 | [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file can pass the keepers' checks as a permanent one | **open** |
 | [B5181](b5181-a-file-stored-again-under-a-new-code.md) | a lost file that is stored again after a change of code still counts as unreadable, and its last old host cannot leave | **open** |
 | [B5182](b5182-a-restart-without-a-quorum-forgot-the-copies.md) | a keeper with no quorum forgot its copies at a restart, and files were then lost | fixed |
@@ -823,3 +832,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5200](b5200-a-large-host-could-not-show-its-shelves.md) | a host with over about 1,940 shelves could not bring a lost catalog back | fixed |
 | [B5201](b5201-lost-shelves-were-a-storm-for-good.md) | shelves that nobody could rebuild made a storm for good, so nothing was tagged or relayed again | fixed |
 | [B5202](b5202-refused-shelves-took-all-of-a-hosts-turns.md) | shelves that a host refused for want of room took all of its turns, and files that would have fitted were lost | fixed |
+| [B5203](b5203-put-stored-the-clients-marks.md) | `put` took the client's own `.marks` file for data, and failed a mirror of the config's folder | fixed |
