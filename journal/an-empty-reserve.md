@@ -7,8 +7,9 @@
 
 ## The rule
 - The reserve is 0.6 for outages, and twice a storm or twice the fullest host's share of the seats (`forecast.Reserve`). With n hosts or fewer it is zero, as before, since no shelf has anywhere to go.
+- It is less, down to a tenth, while the n fullest hosts have nearly all seats ([B5101](bugs/b5101-a-host-that-joined-stopped-all-stores.md)). An outage or a restart does not lower it ([B5100](bugs/b5100-stores-took-the-reserve-in-an-outage.md)).
 - A host refuses an upload that would leave less than its reserve empty. It first removes trash that is past its day, if the keepers release it. A keeper draws a host only if it would have the reserve for the new bytes too (`Room.ForStores`).
-- Once in a grace a host removes such trash until its reserve is empty again, whether or not anything is stored. So the room that rebuilds have taken comes back while the keepers are well, and is there when they are not. Trash that a short group could use stays.
+- Once in a grace a host removes such trash until its reserve is empty again, whether or not anything is stored. So the room that rebuilds have taken comes back while the keepers are well, and is there when they are not, for about a day of outages. Trash that a short group could use stays.
 - Rebuilds fill some hosts, and others come back from an outage with no seat and all trash. So each invited host also empties its part of what the full ones lack, by its share of the free bytes of the swarm or of its side (`Room.ExtraOn`).
 - Trash goes only when it could before: after its day, and on the word of the keepers.
 
@@ -31,7 +32,7 @@ At 1.7 the outages heal in time, and so did the one storm of about 5%. **A storm
 ## What we did not build
 | | why not |
 |---|---|
-| Take the only member's word while the plain keeper is down | A thief with that key, who also silences the other keeper, could then have the last copy of a slot removed. A host cannot tell that from a keeper's death. The reserve needs no word |
+| Take the only member's word while the plain keeper is down | A thief with that key, who also silences the other keeper, could then have the last copy of a slot removed. A host cannot tell that from a keeper's death. The reserve needs no word until outages have used it up |
 | Release all old trash while keepers wait for hosts | An absent host may show that the catalog has gone back. They release only that of an indexed group which is whole on hosts that have all been heard |
 | Let young trash give way to a lost slot | That day is what saves files from a stolen key (P31, P71) |
 | Count the last day's trash towards the reserve for outages | Homes would then need 1.7 and not 2.07. But the count is the hosts' own word, and a keeper's fault during outages would find half of the room |

@@ -18,6 +18,8 @@ Each host keeps [an empty reserve](../an-empty-reserve.md) from the first store,
 An earlier fix kept as much room again as the last day's trash had taken. That did not help a swarm that was already full, as in the runs above.
 
 What is left is outages that are much worse than those. Seven full hosts heal a loss after three outages in a day, and not after twelve.
+The expected failure had six outages, and has twelve so that it shows in every run. Six are not mended: a model that tested the fix saw them break the promise in four runs of six.
+With only n+1 hosts one outage is enough: the host that is back must then take a shelf of every group, beside its trash. At 2 of 6, 7 of 37 slots stayed lost.
 
 ## Why it is a limit
 No complete fix is possible while P31 holds. A keeper cannot tell a host that will come back from one that will not, so after an outage of over a deadline P4 has made a second copy of each shelf.

@@ -1,6 +1,6 @@
-# B5011: repair stopped when its room was old trash, and a keeper was down or had restarted
+# B5011: while one of two keepers is down for over a day of outages, old trash can take the room for repairs
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model that tested the limits found it on real processes (P4, P272). Twenty hosts had an outage each, a day passed, and more was stored. `status` showed over a quarter of the space free.
@@ -19,7 +19,23 @@ A keeper that waits for hosts called all trash needed, and it waited for the ver
 - The only member's word is still not enough while the other keeper is down, since that is the defence against its stolen key.
 - Hosts report the old trash that has not been released. It is not counted as free, and `status` says why it stays: too few keepers answer, they wait for hosts, or its groups need it.
 
-P271 said "Room for a tenth of what is stored is kept for repairs". It now says "Empty space for at least seven tenths of what is stored is kept for repairs, and is never trash".
+P271 said "Room for a tenth of what is stored is kept for repairs". The fix made that "Empty space for at least seven tenths of what is stored is kept for repairs, and is never trash", which claimed too much.
+It now has the first sentence again, and then: "Stores leave that room empty, and seven tenths once the hosts beyond the n fullest together hold as much as one of those. **Scope:** with only n hosts none is kept, since no shelf has anywhere to go. What outages have turned into trash becomes empty again only on the keepers' word".
+
+## What is left
+A model that tested the fix put the faults in the other order, on real processes. In a full swarm of ten hosts and two keepers, the plain keeper died. Four hosts had an outage, and a day later four others.
+Free room went from 39 MB to 20, and then to 1. One host died, and 19 slots were still lost after five deadlines. They healed 0.7 deadlines after the keeper's return.
+
+Each outage turns some of the reserve into trash, and only the word of two keepers turns it back (`askNeeds` in `internal/host`). So the reserve covers a keeper's absence for about a day of homes' outages.
+
+No fix was built. These were argued:
+
+| | why not |
+|---|---|
+| Take the only member's word | A thief with that key, who also silences the other keeper, looks the same to a host. After a day he could have the last copies removed, where he now needs a week (P31, P71) |
+| Take it only when a rebuild lacks room | The same key orders rebuilds |
+| Have the host challenge the seat's holder first | The same key names the holder, which can be the thief's own host. It may be sound with more evidence, but is no small change |
+| A larger reserve | It only adds days, and each costs about 0.35 of what is held |
 
 ## Cost
 Where disks are the limit a network holds 35% less. The design entry has the rest.
@@ -31,3 +47,9 @@ In `internal/keeper/tests/trash`: `TestAnOldAndFullSwarmHealsThoughNoTrashCanGo`
 The two runs on real processes could no longer be set up, since the swarm refuses some of their 300 files. Filled until it refused, it healed both faults within a deadline.
 
 Tests that count how much a full swarm takes have lower counts, or larger hosts in proportion.
+
+Expected failure: `TestTheReserveOutlastsDaysOfOutagesWithAKeeperDown`. `TestTheReserveOutlastsDaysOfOutages` takes the same steps with both keepers, and heals.
+
+## Known issue
+Hosts remove old trash before its week is over only when two keepers agree, if the network has several. While only one answers, a full network's outages use up its room for repairs, in about a day among homes.
+`status` says that too few keepers answer. Start the keeper that is down, or remove it. A third keeper prevents it.

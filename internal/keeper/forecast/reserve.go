@@ -11,6 +11,8 @@ const (
 	// OutageReserve is for homes' outages. A day of them leaves trash of 0.35 to 0.38, which gives up no room
 	// within that day. The rest is on hosts that are away, or have a seat in the group.
 	OutageReserve = 0.6
+	// LeastReserve is kept in any swarm of over n hosts, however little of it the hosts could use.
+	LeastReserve = 0.1
 )
 
 // Reserve returns the room for a day's outages, and then for a storm, or for the loss of the

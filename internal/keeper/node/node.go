@@ -96,7 +96,7 @@ func New(cfg Config, c *catalog.Catalog, started time.Time) *Node {
 	})
 	n.Tasks = task.NewRunner(d, cfg.Log, n.News)
 	n.Health.init(d)
-	n.SetView(&view.View{})
+	n.SetView(&view.View{Room: view.Room{Outage: d.Day()}})
 	return n
 }
 

@@ -1,12 +1,12 @@
 package view
 
 import (
-	"slices"
+	"math"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
@@ -17,9 +17,11 @@ type Room struct {
 	Short int64
 	// ShortSide is the side whose own room decides that, if one does.
 	ShortSide identity.Side
-	// Reserve is the bytes that must stay empty in the swarm for each byte that it holds: see [forecast.Reserve]. It is
+	// Reserve is the bytes that must stay empty in the swarm for each byte that it holds: see [View.measureReserve]. It is
 	// zero with n hosts or fewer, as a shelf then has nowhere to go.
 	Reserve float64
+	// Outage is for how long the reserve is kept for a host that has lost its seats. Each measurement passes it on.
+	Outage time.Duration
 	// Trash is the bytes that hosts have moved to the trash within a day, as far as that is believed.
 	Trash int64
 	// Withheld is the bytes of older trash that the keepers have not released, on invited hosts that are short of room.
@@ -34,14 +36,17 @@ type Room struct {
 
 // MeasureRoom works out the room that it takes to rebuild the shelves that have to move already, and
 // then those for which the reserve is kept.
-// Hosts that have yet to answer are left out.
+// The room and the shelves of hosts that have yet to answer are left out.
 // The guests' room counts only towards their own shelves, since the other seats are for invited hosts.
 func (v *View) MeasureRoom(forNewFiles erasure.Code) (r Room) {
 	codes := v.codesOr(forNewFiles)
 	seats, guestSeats, standIns := v.countSeats(codes)
-	r.Shelf = v.Holdings.Bytes / max(1, seats)
+	r.Outage, r.Shelf = v.Room.Outage, v.Holdings.Bytes/max(1, seats)
 	var invited, guests struct{ held, owed, free, trash int64 }
-	members, most := 0, int64(0)
+	heard, n := 0, forNewFiles.N
+	for _, count := range codes {
+		n = min(n, count.Code.N)
+	}
 	for h := range v.All() {
 		sum := &invited
 		if h.Guest {
@@ -51,14 +56,15 @@ func (v *View) MeasureRoom(forNewFiles erasure.Code) (r Room) {
 		case h.Record.Standing != api.Good:
 			sum.owed += shelves * r.Shelf
 		case !h.StatusAt.IsZero():
-			members, sum.held, most = members+1, sum.held+shelves*r.Shelf, max(most, shelves)
+			heard, sum.held = heard+1, sum.held+shelves*r.Shelf
 			sum.free += r.freeOn(h)
 			sum.trash += int64(h.Status.Trashed) * r.Shelf
 			r.countWithheld(h)
 		}
 	}
-	if members > forNewFiles.N || slices.ContainsFunc(codes, func(count catalog.CodeCount) bool { return members > count.Code.N }) {
-		r.Reserve = forecast.Reserve(float64(most) / float64(max(1, seats)))
+	if r.Reserve = v.measureReserve(r, n); r.Reserve > 0 && heard < n {
+		r.Short = math.MinInt64 / 2 // Stores wait for hosts, which is no lack of room.
+	} else if r.Reserve > 0 {
 		short := func(held, owed, free int64) int64 { return owed + int64(r.Reserve*float64(held+owed)) - free }
 		r.Trash = min(invited.trash, int64(forecast.MaxOutageShare*float64(invited.held)))
 		r.Short = short(invited.held, invited.owed+standIns*r.Shelf, invited.free)
