@@ -11,7 +11,7 @@ The reserve was zero unless over n hosts were in good standing and had answered 
 
 ## Fix
 `measureReserve` in `keeper/view` goes by the seats in the catalog, whether or not their hosts have been heard. A host that has gone, or has come back with no seat, counts for a day with the share that its record says it held, or with its shelves that have no seat.
-That can only keep the reserve from falling, so n hosts that replace one of themselves do not get one. A keeper that has just started has no earlier figure, and goes by the share alone.
+The share can only keep the reserve from falling, so n hosts that replace one of themselves do not get one. A keeper that has just started has no earlier figure, and goes by the share alone.
 
 A first version took an absent host to have no free room. Its test then failed now and then, when that host had drawn few seats. A second went by the share alone, which a host's return can erase.
 

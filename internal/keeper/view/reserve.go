@@ -13,15 +13,16 @@ import (
 type holding struct{ held, free int64 }
 
 // measureReserve returns [Room.Reserve] for groups of n seats. An outage takes a host's seats, and must not hand the
-// reserve to stores, so for a while it counts with what it held. That only keeps the reserve from falling:
-// otherwise n hosts would get one, and stop their stores, when one of them was replaced.
+// reserve to stores, so for a while it counts with what it held. Until it shows those shelves, that only keeps the
+// reserve from falling: otherwise n hosts would get one, and stop their stores, when one of them was replaced.
 func (v *View) measureReserve(r Room, n int) float64 {
 	var now, lately []holding
 	sinceMS := time.Now().Add(-r.Outage).UnixMilli()
 	for h := range v.All() {
 		own, former := holding{held: int64(h.Shelves) * r.Shelf, free: maxFree}, int64(0) // A host that cannot say may have any room.
 		if h.Record.SinceMS > sinceMS {
-			former = max(int64(h.Record.Share.Fraction()*float64(v.Holdings.Bytes)), int64(h.Shelves+h.Spares)*r.Shelf)
+			own.held += int64(h.Spares) * r.Shelf // Its return can erase the share.
+			former = int64(h.Record.Share.Fraction() * float64(v.Holdings.Bytes))
 		}
 		if h.Record.Standing == api.Good {
 			if !h.StatusAt.IsZero() {
