@@ -16,8 +16,10 @@ func lossAfterDaysOfOutages(t *testing.T, plainIsDown bool) error {
 	s := rig.NewSwarm(t)
 	s.AddHosts(5)
 	plain := s.AddKeeper()
+	for range 10 { // The most that such hosts take. Filling them stops sooner by chance, which leaves room to spare.
+		s.Put(rig.OwnGroup)
+	}
 	s.LimitSpace(12<<20, s.Hosts...)
-	s.Fill()
 	if plainIsDown {
 		plain.Stop()
 		time.Sleep(time.Duration(s.Deadline))
