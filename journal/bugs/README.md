@@ -767,7 +767,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5002](b5002-nodes-made-folders-after-theirs-had-gone.md) | `host --count` and a keeper made folders again after theirs had gone | fixed |
 | [B5003](b5003-apt-never-upgraded-the-package.md) | `apt install` of a later package left the old programs, and exited 0 | fixed |
 | [B5010](b5010-seats-with-no-host-stopped-all-repair.md) | seats that no host could take stopped all repair behind them, and files were lost | fixed |
-| [B5011](b5011-old-trash-stopped-repair.md) | repair stopped when its room was old trash, and a keeper was down or had restarted | fixed |
+| [B5011](b5011-old-trash-stopped-repair.md) | while one of two keepers is down for over a day of outages, old trash can take the room for repairs | **partly fixed** |
 | [B5012](b5012-a-starvers-seats-are-late-among-homes.md) | while hosts often reboot and sleep, one that starves its readers can be replaced late | **open** |
 | [B5013](b5013-a-crowd-of-readers-costs-seats.md) | a crowd of readers on slow links can have honest hosts replaced and suspended | **open** |
 | [B5014](b5014-status-and-previews-disagreed-with-admission.md) | `bytes_admissible` and the admin's previews disagreed with admission | fixed |
@@ -801,6 +801,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5060](b5060-a-full-server-walked-its-callers.md) | a full server walked every caller's address for each new connection | fixed |
 | [B5061](b5061-the-model-hides-uneven-seats.md) | `drill model` makes repair among home machines look about twice as quick as it would be | **open** |
 | [B5062](b5062-linux-cut-prefetches-short.md) | Linux cut each prefetch short on a disk with a low limit | fixed |
+| [B5100](b5100-stores-took-the-reserve-in-an-outage.md) | stores took the room for repairs while only n hosts were heard | fixed |
+| [B5101](b5101-a-host-that-joined-stopped-all-stores.md) | one host that joined n half-full hosts stopped all their stores | fixed |
 | [B5120](b5120-a-move-onto-itself-deleted-the-object.md) | `aws s3 mv` onto the same folder deleted all of it | fixed |
 | [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) | `rclone move --checksum` into a bucket with no term can leave only a temporary copy | **partly fixed** |
 | [B5122](b5122-one-listing-took-a-front-past-its-memory.md) | one listing of large objects took a front past its memory | fixed |
