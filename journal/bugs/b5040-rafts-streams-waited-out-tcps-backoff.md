@@ -30,3 +30,6 @@ A member with no vote was warned of only after a grace, and two followers that c
 **Cost.** A member that is paused or starved for five seconds has its streams made again, which takes a handshake each.
 
 **Tests.** `TestAMemberThatWasCutOffCatchesUpOverNewConnections`, `TestMembersSayWhomTheirEtcdHasNotHeard`, and `TestStatusWarnsOfAMemberThatRaftHasNotHeard` in `e2e`.
+
+## A lead
+The limit on a stall also covers a snapshot, for which etcd itself sets none. A member that had missed 6,000 stores, on a link of 512 kbit/s, was not ready after 134 s, with the fix or without it. Nobody has confirmed that a snapshot was sent in those runs.
