@@ -29,6 +29,6 @@ The same models read the tests and promises that the fixes had changed. They fou
 - A test of mirrors lost its empty folder, a case that now exits 2, and the front's test of bounds allows one more part.
 
 ## Seeds
-Part-way through the fixes, 2 of the first 512 of CI's seeds failed. Both look like open bugs that the fixes did not touch, by their logs:
-- Seed 283, `not-robbed`: a thief had a shelf copied under its own label, and the seat moved at a restart of the keepers (B1425).
-- Seed 325, `repaired`: a dead host was not declared gone for 46 minutes, while its keeper restarted every half minute (B2261).
+Two of CI's seeds fail since the fixes shifted their schedules. Each plan also fails without the fixes, under other schedules, so both are now expected failures:
+- Seed 283, `not-robbed`: a thief had a shelf copied under its own label, and a keeper took that for a move (B1425). It failed under 1 of 8 schedules before the fixes.
+- Seed 325, `repaired`: a dead host was not given up while the only member kept restarting (B5204). It failed under 3 of 8 before, and 6 of 8 after.

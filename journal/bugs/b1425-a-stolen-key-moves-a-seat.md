@@ -25,4 +25,4 @@ And after a true restore the seat would stay with an old holder on its own word,
 
 ## Tests
 `TestALabelOfAnInventedHistoryTakesNoSeatAtARestart` in `internal/keeper/tests/members` is expected to fail. Without the label its restart moves no seat.
-The judge has no excuse for this, so a seed with `thief-orders` and a keeper's restart can fail again.
+The judge has no excuse for this, so a seed with `thief-orders` and a keeper's restart can fail again. Seed 283 does, and is in `.ci/known-failures`.
