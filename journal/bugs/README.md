@@ -835,3 +835,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5201](b5201-lost-shelves-were-a-storm-for-good.md) | shelves that nobody could rebuild made a storm for good, so nothing was tagged or relayed again | fixed |
 | [B5202](b5202-refused-shelves-took-all-of-a-hosts-turns.md) | shelves that a host refused for want of room took all of its turns, and files that would have fitted were lost | fixed |
 | [B5203](b5203-put-stored-the-clients-marks.md) | `put` took the client's own `.marks` file for data, and failed a mirror of the config's folder | fixed |
+| [B5204](b5204-a-dead-host-outlasts-a-lone-members-restarts.md) | while the only member restarts every half minute, a plain keeper does not give up a dead host, so its slots are repaired late | **open** |
