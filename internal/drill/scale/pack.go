@@ -53,7 +53,9 @@ func (p Pack) Run(ctx context.Context, log *log.Logger) error {
 		if configs[i], err = p.configOf(p.First+i, invitation, secret); err != nil {
 			return err
 		}
-		disks[i] = newMemDisk()
+		if disks[i] = newMemDisk(); p.Unfit > 0 {
+			disks[i].room = tightRoom
+		}
 		configs[i].FS = disks[i]
 	}
 	if err := p.fill(ctx, configs, disks); err != nil {
