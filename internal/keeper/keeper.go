@@ -84,13 +84,13 @@ func New(cfg Config) (_ *Keeper, err error) {
 // returns a [MembersChangedError]. If not, it still says where files are, hands that set on, and tells status why it has stopped.
 func (keeper *Keeper) Run(ctx context.Context, l net.Listener) error {
 	cfg := &keeper.cfg
-	server := rpc.NewServer(cfg.Self, rpc.ServerOptions{Log: cfg.Log, MaxConns: cfg.Connections(maxCallers)})
+	var k *services // made before the catalog runs and the server listens
+	server := rpc.NewServer(cfg.Self, rpc.ServerOptions{Log: cfg.Log, MaxConns: cfg.Connections(maxCallers), MoreConns: func() int { return k.node.FurtherCallers() }})
 	etcd, err := keeper.connectEtcd(server)
 	if err != nil {
 		return err
 	}
 	defer etcd.disconnect()
-	var k *services // made before the catalog runs, and so before it has any news
 	c, err := catalog.Open(filepath.Join(cfg.DataDir, IndexDir), catalog.Options{
 		Etcd: etcd.store, Self: rpc.Peer{ID: cfg.Self.ID(), Addr: cfg.Addr}, Deadline: cfg.Settings.Deadline, Log: cfg.Log,
 		Trust: cfg.Self.Trust(), CheckSet: cfg.CheckSet, FS: cfg.IndexFS,

@@ -34,8 +34,8 @@ func NewBudget(calls int, bytes int64, minAge time.Duration) *Budget {
 func (b *Budget) Unused() int { return int(b.calls.size - b.calls.taken.Load()) }
 
 // HalfFull reports whether half of the room for calls is taken, in the budget that a call to a peer would draw on.
-func (c *Client) HalfFull(to Peer) bool {
-	b := c.payer(to).Budget
+func (c *Client) HalfFull(ctx context.Context, to Peer) bool {
+	b := c.payerIn(ctx, to).Budget
 	return b != nil && 2*b.calls.taken.Load() >= b.calls.size
 }
 
@@ -43,15 +43,22 @@ func (c *Client) HalfFull(to Peer) bool {
 type Payer struct {
 	Budget *Budget
 	Name   string
-	// Regular marks a peer that is called every few seconds. Calls to others do not push its last idle connection out.
-	Regular bool
+	Claim  Claim
 }
 
 type budgetKey struct{}
 
-// WithBudget has the calls that are made in ctx draw on b, in place of their payer's budget.
-func WithBudget(ctx context.Context, b *Budget) context.Context {
-	return context.WithValue(ctx, budgetKey{}, b)
+// WithBudget has the calls that are made in ctx draw on b in place of their payer's budget, and gives their peers at least some claim.
+func WithBudget(ctx context.Context, b *Budget, claim Claim) context.Context {
+	return context.WithValue(ctx, budgetKey{}, Payer{Budget: b, Claim: claim})
+}
+
+func (c *Client) payerIn(ctx context.Context, to Peer) Payer {
+	payer := c.payer(to)
+	if other, ok := ctx.Value(budgetKey{}).(Payer); ok && payer.Budget != nil {
+		payer.Budget, payer.Claim = other.Budget, max(payer.Claim, other.Claim)
+	}
+	return payer
 }
 
 var errEvicted = errors.New("the call was ended to make room for others")
@@ -67,8 +74,6 @@ type reservation struct {
 func (a Payer) open(ctx context.Context) (context.Context, *reservation, error) {
 	if a.Budget == nil {
 		return ctx, nil, nil
-	} else if other, ok := ctx.Value(budgetKey{}).(*Budget); ok {
-		a.Budget = other
 	}
 	calling, end := context.WithCancelCause(ctx)
 	c := &reservation{Payer: a, end: end}

@@ -120,7 +120,7 @@ func (c *Client) HangUp(to Peer) { c.idle.closeUnused(to, 0) }
 func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
 	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class)), cookie: c.cookieFor(to)}
 	defer req.release()
-	payer := c.payer(to)
+	payer := c.payerIn(ctx, to)
 	ctx, reservation, err := payer.open(ctx)
 	if err != nil {
 		return nil, req.failure(ctx, err)
@@ -136,7 +136,7 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 	}
 	c.noteAnswer(res)
 	c.takeCookie(res)
-	res.reservation, res.regular = reservation, payer.Regular
+	res.reservation, res.claim = reservation, payer.Claim
 	if reached, ok := ctx.Value(reachedKey{}).(*netip.AddrPort); ok {
 		*reached = remoteOf(res.conn.socket)
 	}

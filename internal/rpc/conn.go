@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -22,21 +23,36 @@ type conn struct {
 	socket *socket
 	secure *tls.Conn
 	limit  io.LimitedReader // between secure and in; tight while a head is read
-	in     *bufio.Reader
-	began  time.Time // of its latest call
+	in     *bufio.Reader    // nil while it is idle
+	began  time.Time        // of its latest call
+	most   int64            // bytes in its longest reply
 
 	// Guarded by the pool.
 	idleSince  time.Time
 	place      *list.Element
-	sparePlace *list.Element // nil if it is reserved
+	claim      Claim
+	claimPlace *list.Element
 }
 
 func newConn(pool *pool, to Peer, socket *socket, secure *tls.Conn) *conn {
 	c := &conn{pool: pool, to: to, family: FamilyOf(remoteOf(socket).Addr()), socket: socket, secure: secure}
 	c.limit.R = secure
-	c.in = bufio.NewReaderSize(&c.limit, maxHead)
 	return c
 }
+
+var headBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxHead) }}
+
+// dropBuffer is for a connection that has no reply left to read.
+func (c *conn) dropBuffer() {
+	if c.in != nil {
+		c.in.Reset(nil)
+		headBuffers.Put(c.in)
+		c.in = nil
+	}
+}
+
+// footprint estimates the memory of an idle connection. TLS never shrinks its buffer, which grows to over two records.
+func (c *conn) footprint() int64 { return 9<<10 + min(2*c.most, 40<<10) }
 
 // close ends any read or write. It skips TLS's close_notify, which could block.
 func (c *conn) close() { c.socket.Close() }
@@ -61,7 +77,10 @@ func (c *conn) Write(p []byte) (n int, err error) {
 // roundTrip sends a request and reads the head of the reply. Afterwards the
 // connection is either closed or belongs to the response.
 func (c *conn) roundTrip(ctx context.Context, req *request) (*response, error) {
-	c.began = time.Now()
+	if c.began = time.Now(); c.in == nil {
+		c.in = headBuffers.Get().(*bufio.Reader)
+		c.in.Reset(&c.limit)
+	}
 	c.socket.mostRead.Store(req.meter.mostRead())
 	if call, ok := req.meter.pacer.(CallPacer); ok {
 		call.Over(c.socket.Conn)

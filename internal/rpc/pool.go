@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"fmt"
@@ -14,6 +15,8 @@ const (
 	// defaultMaxIdle is 120 MiB, at about 30 KiB a connection.
 	defaultMaxIdle = 4096
 	maxIdlePerPeer = 64
+	// maxIdleBytes bounds the memory of the idle connections, however many descriptors there are. See [conn.footprint].
+	maxIdleBytes = 512 << 20
 	// IdleTimeout is how long a client keeps an unused connection. It is shorter than a server's stallTimeout, so that it is nearly
 	// always the client that closes.
 	IdleTimeout = stallTimeout / 2
@@ -25,23 +28,35 @@ const (
 	suspectAfter = 4 * time.Second
 	// minSweepInterval lets one sweep close many connections.
 	minSweepInterval = time.Second
-	// spareShare is the inverse of the share of a full pool that regular peers must leave to others, whose calls often come in a row.
+	// spareShare is the inverse of the share of a full pool that peers with a claim must leave to others, whose calls often come in a row.
 	spareShare = 16
 )
 
-// pool holds the connections that are between calls. The latest to each regular peer (see [Payer]) is
-// reserved, and the rest are spare. [pool.leastMissed] says which is closed when it is full.
+// Claim is the right of a peer's latest idle connection to its place in a full pool.
+type Claim int
+
+const (
+	// Spare is for a peer that may not be called again.
+	Spare Claim = iota
+	// Polled is for a peer that is called every few seconds, for a while.
+	Polled
+	// Regular is for one that always is. Polls do not push its connection out.
+	Regular
+)
+
+// pool holds the connections that are between calls. [pool.leastMissed] says which is closed when it is full.
 type pool struct {
 	room    int
 	roomNow func() int // see [ClientOptions.IdleRoom]; may be nil
 
-	mu     sync.Mutex
-	byPeer map[Peer][]*conn // oldest first
-	byAge  list.List        // of *conn, oldest first
-	spare  list.List        // of those that are not reserved, in the order in which to close them
-	sweep  *time.Timer      // pending while there are any
-	closed bool
-	wanted int // dials that wait for a connection to be closed
+	mu      sync.Mutex
+	byPeer  map[Peer][]*conn       // oldest first
+	byAge   list.List              // of *conn, oldest first
+	byClaim [Regular + 1]list.List // likewise
+	bytes   int64                  // that they take
+	sweep   *time.Timer            // pending while there are any
+	closed  bool
+	wanted  int // dials that wait for a connection to be closed
 }
 
 // take returns the connection to a peer, over some family, that was used last, or nil if none has
@@ -70,33 +85,33 @@ func (p *pool) remoteAddr(to Peer) net.Addr {
 }
 
 // put closes outside the lock, which every call needs.
-func (p *pool) put(c *conn, regular bool) {
-	if surplus := p.keep(c, regular); surplus != nil {
+func (p *pool) put(c *conn, claim Claim) {
+	c.dropBuffer()
+	for _, surplus := range p.keep(c, claim) {
 		surplus.close()
 	}
 }
 
-func (p *pool) keep(c *conn, regular bool) (surplus *conn) {
+func (p *pool) keep(c *conn, claim Claim) (surplus []*conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch conns := p.byPeer[c.to]; {
 	case p.closed || p.wanted > 0:
-		return c
+		return []*conn{c}
 	case len(conns) == maxIdlePerPeer:
-		surplus = p.remove(conns[0])
+		surplus = append(surplus, p.remove(conns[0]))
 	case p.byPeer == nil:
 		p.byPeer = map[Peer][]*conn{}
 	}
-	if conns := p.byPeer[c.to]; len(conns) > 0 && conns[len(conns)-1].sparePlace == nil {
+	if conns := p.byPeer[c.to]; len(conns) > 0 && conns[len(conns)-1].claim != Spare {
 		replaced := conns[len(conns)-1]
-		replaced.sparePlace = p.spare.PushBack(replaced)
+		p.byClaim[replaced.claim].Remove(replaced.claimPlace)
+		replaced.claim, replaced.claimPlace = Spare, p.byClaim[Spare].PushBack(replaced)
 	}
-	if c.idleSince, c.place = time.Now(), p.byAge.PushBack(c); !regular {
-		c.sparePlace = p.spare.PushBack(c)
-	}
-	p.byPeer[c.to] = append(p.byPeer[c.to], c)
-	if p.byAge.Len() > p.room {
-		surplus = p.remove(p.leastMissed())
+	c.idleSince, c.place, c.claim, c.claimPlace = time.Now(), p.byAge.PushBack(c), claim, p.byClaim[claim].PushBack(c)
+	p.byPeer[c.to], p.bytes = append(p.byPeer[c.to], c), p.bytes+c.footprint()
+	for p.byAge.Len() > p.room || p.bytes > maxIdleBytes {
+		surplus = append(surplus, p.remove(p.leastMissed()))
 	}
 	if p.sweep == nil {
 		p.sweep = time.AfterFunc(IdleTimeout, p.closeStale)
@@ -211,24 +226,19 @@ func (p *pool) close() {
 
 func (p *pool) oldest() *conn { return p.byAge.Front().Value.(*conn) }
 
-// leastMissed returns the connection to close for room: the one that has been spare for longest, or else the latest reserved one.
-// Regular peers are called in turn, so the oldest of theirs is needed next, and to close that would have every call dial.
+// leastMissed returns the connection to close for room: the one that has been spare for longest, or else the latest of the lowest claim.
+// Those peers are called in turn, so the oldest of theirs is needed next, and to close that would have every call dial.
 func (p *pool) leastMissed() *conn {
-	if p.spare.Len() > p.byAge.Len()/spareShare {
-		return p.spare.Front().Value.(*conn)
+	if p.byClaim[Spare].Len() > p.byAge.Len()/spareShare {
+		return p.byClaim[Spare].Front().Value.(*conn)
 	}
-	latest := p.byAge.Back()
-	for latest.Value.(*conn).sparePlace != nil {
-		latest = latest.Prev()
-	}
-	return latest.Value.(*conn)
+	return cmp.Or(p.byClaim[Polled].Back(), p.byClaim[Regular].Back()).Value.(*conn)
 }
 
 func (p *pool) remove(c *conn) *conn {
-	if p.byAge.Remove(c.place); c.sparePlace != nil {
-		p.spare.Remove(c.sparePlace)
-		c.sparePlace = nil
-	}
+	p.byAge.Remove(c.place)
+	p.byClaim[c.claim].Remove(c.claimPlace)
+	p.bytes -= c.footprint()
 	p.byPeer[c.to] = slices.DeleteFunc(p.byPeer[c.to], func(other *conn) bool { return other == c })
 	if len(p.byPeer[c.to]) == 0 {
 		delete(p.byPeer, c.to)

@@ -24,17 +24,19 @@ type rounds struct {
 
 // newRounds has the room come from IdleRoom if lent is set, and else from MaxIdle.
 func newRounds(t testing.TB, regular, others, room int, lent bool) *rounds {
-	r, network, isRegular := &rounds{t: t}, rpctest.NewNetwork(), map[rpc.Peer]bool{}
+	r, network, claims := &rounds{t: t}, rpctest.NewNetwork(), map[rpc.Peer]rpc.Claim{}
 	var peers []rpc.Peer
 	for i := range regular + others {
 		node := rpctest.Start(t, network.Anyone())
 		whoami.Handle(node.Server, func(context.Context, rpc.Caller, rpc.None) (string, error) { return "", nil })
-		peers, isRegular[node.Peer] = append(peers, node.Peer), i < regular
+		if peers = append(peers, node.Peer); i < regular {
+			claims[node.Peer] = rpc.Regular
+		}
 	}
 	r.regular, r.others = peers[:regular], peers[regular:]
 	opts := rpc.ClientOptions{
 		Dial: rpctest.Dial(t), MaxIdle: room,
-		Payer: func(to rpc.Peer) rpc.Payer { return rpc.Payer{Regular: isRegular[to]} },
+		Payer: func(to rpc.Peer) rpc.Payer { return rpc.Payer{Claim: claims[to]} },
 		Watch: func(c net.Conn) net.Conn {
 			r.dials.Add(1)
 			r.open.Add(1)

@@ -142,7 +142,7 @@ func (c *Client) connectFor(ctx context.Context, to Peer) (net.Conn, error) {
 			return nil, err
 		}
 		shown = conn.socket.RemoteAddr()
-		c.idle.put(conn, false)
+		c.idle.put(conn, Spare)
 	}
 	return c.connect(ctx, "tcp", shown.String())
 }

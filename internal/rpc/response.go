@@ -23,7 +23,8 @@ type response struct {
 	unwatch     func() bool             // stops the end of ctx from closing conn
 	cancel      context.CancelCauseFunc // of ctx, if that is the response's own
 
-	regular bool // see [Payer]
+	claim Claim // that conn has afterwards
+	read  int64 // bytes of the body
 
 	status int
 	cookie string
@@ -43,6 +44,8 @@ func (r *response) Read(p []byte) (int, error) {
 		return 0, r.err
 	}
 	n, err := r.body.Read(r.req.meter.limit(p))
+	r.read += int64(n)
+	r.conn.most = max(r.conn.most, r.read)
 	if paceErr := r.req.meter.receive(r.ctx, n); paceErr != nil {
 		err = paceErr
 	}
@@ -70,7 +73,7 @@ func (r *response) release(reusable bool) {
 		return
 	}
 	if r.unwatch() && reusable && r.conn.pool != nil {
-		r.conn.pool.put(r.conn, r.regular)
+		r.conn.pool.put(r.conn, r.claim)
 	} else {
 		r.conn.abandon()
 	}

@@ -40,6 +40,8 @@ type ServerOptions struct {
 	// MaxConns bounds the connections from all but keepers, apart from those of downloads
 	// that have a turn. One more closes an idle connection, or one of the address that has the most.
 	MaxConns int
+	// MoreConns is asked at each new connection how many to allow beyond MaxConns.
+	MoreConns func() int
 	// Turns bounds the downloads that are served at once, for each queue that it names. More wait.
 	Turns map[Queue]int
 	// LargeBudget is the bytes of large messages, in and out, that the server holds at once
@@ -104,6 +106,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	limiter := newConnLimiter(listener, s.opts.MaxConns)
+	limiter.more = s.opts.MoreConns
 	context.AfterFunc(serving, func() { limiter.Close() })
 
 	server := &http.Server{

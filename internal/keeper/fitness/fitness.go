@@ -62,6 +62,9 @@ func (s *Service) review(v *view.View) {
 	if s.Health.CallError() != nil {
 		s.Client.CloseIdle() // etcd, and whoever asks for a status, need descriptors more
 	}
+	if err := s.CheckOpenFiles(); err != nil { // Status has it only if this keeper is the one that is asked.
+		s.warnOfFiles.Do(func() { s.Log.Warn(err.Error()) })
+	}
 	if why != "" && was == "" {
 		s.Log.Error("this keeper cannot do its work, and asks the others to", "why", why)
 	}
@@ -122,6 +125,9 @@ func (s *Service) ReportKeepers(v *view.View, r *api.SwarmReport) {
 		}
 		r.KeepersResting++
 		r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s %s: %s", keeper.Peer.Addr, outcome, why))
+	}
+	if err := s.CheckOpenFiles(); err != nil {
+		r.Warnings = append(r.Warnings, err.Error())
 	}
 	s.reportAbsent(r)
 	s.reportVotes(v, r)

@@ -20,9 +20,10 @@ type Service struct {
 	members *members.Service
 	member  *quorum.Node // this keeper's part of etcd, if it has one
 
-	absences absences
-	lag      lagHistory
-	recalled sync.Once
+	absences    absences
+	lag         lagHistory
+	recalled    sync.Once
+	warnOfFiles sync.Once
 }
 
 // New returns the service. It starts nothing.

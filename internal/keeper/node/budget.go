@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -18,21 +19,51 @@ import (
 const (
 	heartbeats, heartbeatBytes   = 1536, 64 << 20
 	ownCalls, ownBytes           = 2560, 320 << 20
-	holderCalls, holderBytes     = 3072, 128 << 20
+	holderCalls, holderBytes     = 2048, 128 << 20
+	pollCalls, pollBytes         = 3072, 64 << 20
 	strangerCalls, strangerBytes = 768, 64 << 20
 	readProbes                   = 192 // as many as the checks that package audit runs at once
 )
 
-// Idle connections go first to a keeper's own hosts, which it pings in every beat. Beyond minIdle, they
-// borrow the descriptors that calls are not using, and any that the process has over usualOpenFiles.
-const minIdle, maxIdle = 4_400, 12_000
+// minIdle is the room for idle connections while every budget is full. They also borrow the
+// descriptors that calls are not using, since a call on a new connection costs as much as fifteen on a kept one.
+const minIdle = 2_350
 
 // usualOpenFiles is the limit on descriptors that a keeper's limits on connections are made to fit.
 const usualOpenFiles = 20_000
 
+// furtherFiles returns the descriptors beyond the usual. Package rpc bounds the memory that idle connections take of them.
+func (c *Config) furtherFiles() int { return min(max(0, c.OpenFiles-usualOpenFiles), 1<<20) }
+
+// ownHolders returns this keeper's share of the hosts that have seats. Free keys do not raise it.
+func (n *Node) ownHolders() int {
+	v := n.View()
+	return int(v.Holdings.Hosts) / max(1, len(v.Working))
+}
+
+// FurtherCallers returns the room for a connection from each of this keeper's hosts, which measure their links against it.
+func (n *Node) FurtherCallers() int { return min(n.furtherFiles()/4, n.ownHolders()) }
+
+func (n *Node) mostIdle() int {
+	return n.Connections(minIdle+heartbeats+ownCalls+holderCalls+pollCalls+strangerCalls) + n.furtherFiles()
+}
+
 func (n *Node) idleRoom() int {
-	b, extra := n.budget, min(max(0, n.OpenFiles-usualOpenFiles), maxIdle)
-	return n.Connections(minIdle) + extra + b.pings.Unused() + b.own.Unused() + b.holders.Unused() + b.strangers.Unused()
+	b := n.budget
+	unused := b.pings.Unused() + b.own.Unused() + b.holders.Unused() + b.polls.Unused() + b.strangers.Unused()
+	return n.Connections(minIdle) + unused + n.furtherFiles() - n.FurtherCallers()
+}
+
+// CheckOpenFiles says if the keeper has too few descriptors to stay connected to the hosts that it calls in a storm: its own, and up
+// to three times as many that rebuild its groups' shelves.
+func (n *Node) CheckOpenFiles() error {
+	own := n.ownHolders()
+	called := min(4*own, int(n.View().Holdings.Hosts))
+	if n.OpenFiles == 0 || called <= n.mostIdle()-n.FurtherCallers() {
+		return nil
+	}
+	return fmt.Errorf("keeper %s may open only %d files, too few to stay connected to its hosts, so a large repair would slow its proofs and stores; raise its limit to %d",
+		n.Addr, n.OpenFiles, usualOpenFiles+own+called)
 }
 
 // callBudget bounds all of a keeper's calls to hosts. It is in parts, so that no work can crowd out the calls
@@ -40,7 +71,8 @@ func (n *Node) idleRoom() int {
 type callBudget struct {
 	pings     *rpc.Budget         // see [Node.ForHeartbeat]
 	own       *rpc.Budget         // this keeper's hosts with seats: mostly challenges and inventories
-	holders   *rpc.Budget         // other keepers' hosts with seats: mostly moves and stores
+	holders   *rpc.Budget         // other keepers' hosts with seats: mostly orders, first proofs and stores
+	polls     *rpc.Budget         // see [Node.ForPoll]
 	strangers *rpc.Budget         // any other key
 	reads     *semaphore.Weighted // see [Node.BeginReadProbe]
 }
@@ -53,6 +85,7 @@ func newCallBudget(cfg *Config) callBudget {
 		pings:     rpc.NewBudget(cfg.Connections(heartbeats), heartbeatBytes, patient),
 		own:       rpc.NewBudget(cfg.Connections(ownCalls), ownBytes, d.BudgetWait()),
 		holders:   rpc.NewBudget(cfg.Connections(holderCalls), holderBytes, patient),
+		polls:     rpc.NewBudget(cfg.Connections(pollCalls), pollBytes, patient),
 		strangers: rpc.NewBudget(cfg.Connections(strangerCalls), strangerBytes, d.BudgetWait()),
 		reads:     semaphore.NewWeighted(int64(cfg.Connections(readProbes))),
 	}
@@ -64,7 +97,16 @@ func (n *Node) ForHeartbeat(ctx context.Context, host catalog.Host) context.Cont
 	if n.Catalog.ShelfCount(host.Num) == 0 {
 		return ctx
 	}
-	return rpc.WithBudget(ctx, n.budget.pings)
+	return rpc.WithBudget(ctx, n.budget.pings, rpc.Spare)
+}
+
+// ForPoll returns the context in which to ask a host how its rebuild is going. A storm has thousands of
+// such calls open, and no proof, order or store may wait behind them.
+func (n *Node) ForPoll(ctx context.Context, host catalog.Host) context.Context {
+	if n.Catalog.ShelfCount(host.Num) == 0 {
+		return ctx
+	}
+	return rpc.WithBudget(ctx, n.budget.polls, rpc.Polled)
 }
 
 // BeginReadProbe waits for room for a read probe, and then end must be called. The probe's calls need no [Node.PayerOf]:
@@ -73,11 +115,11 @@ func (n *Node) BeginReadProbe(ctx context.Context) (end func(), _ error) {
 	return func() { n.budget.reads.Release(1) }, n.budget.reads.Acquire(ctx, 1)
 }
 
-// MaxLongPolls returns how many calls may be waiting for rebuilds to end. The rest of their budget is left for orders, proofs and stores.
-func (c *Config) MaxLongPolls() int { return c.Connections(holderCalls) / 2 }
+// MaxLongPolls returns how many calls may be waiting for rebuilds to end. The rest of their budget is left for the polls that do not wait.
+func (c *Config) MaxLongPolls() int { return c.Connections(pollCalls) / 2 }
 
 // MaxNewOrders returns how many orders to rebuild may be waiting for their answers.
-func (c *Config) MaxNewOrders() int { return c.Connections(holderCalls / 12) }
+func (c *Config) MaxNewOrders() int { return c.Connections(holderCalls / 8) }
 
 // Connections scales one of a keeper's limits on connections down to its descriptors. Some must
 // always be left for files, since etcd stops for good at the first that it cannot open.
@@ -98,7 +140,7 @@ func (n *Node) PayerOf(to rpc.Peer) rpc.Payer {
 	}
 	if h, ok := n.Catalog.HostByID(to.ID); ok && h.Peer == to && n.Catalog.ShelfCount(h.Num) > 0 {
 		if v.Host(h.Num).Keeper == n.ID() {
-			return rpc.Payer{Budget: n.budget.own, Name: string(to.ID[:]), Regular: true}
+			return rpc.Payer{Budget: n.budget.own, Name: string(to.ID[:]), Claim: rpc.Regular}
 		}
 		return rpc.Payer{Budget: n.budget.holders, Name: string(to.ID[:])}
 	}

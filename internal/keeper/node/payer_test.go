@@ -23,12 +23,12 @@ func TestOnlyAHostWithASeatAtItsOwnAddressUsesTheHoldersBudget(t *testing.T) {
 		} {
 			if payer := s.Base.PayerOf(peer); payer.Budget != want {
 				t.Errorf("a call to %v is charged to the wrong budget", peer)
-			} else if payer.Regular != (want == own) {
-				t.Errorf("a connection to %v is reserved: %v", peer, payer.Regular)
+			} else if (payer.Claim == rpc.Regular) != (want == own) {
+				t.Errorf("a connection to %v has claim %v", peer, payer.Claim)
 			}
 		}
 		s.EditView(func(v *view.View) { v.Working = []identity.ID{{1}} })
-		if s.Recount(); s.Base.PayerOf(s.Host.Peer).Budget != holders || s.Base.PayerOf(s.Host.Peer).Regular {
+		if s.Recount(); s.Base.PayerOf(s.Host.Peer).Budget != holders || s.Base.PayerOf(s.Host.Peer).Claim != rpc.Spare {
 			t.Error("a call to another keeper's host takes room from the pings of this one's")
 		}
 	})

@@ -14,7 +14,7 @@ import (
 )
 
 // longPolls bounds the calls that wait at a host for a rebuild to end. A storm has two moves on every host, and
-// their polls would fill the budget of calls, which then ends the orders and proofs of hosts that are slow but honest.
+// their polls would fill their budget of calls, which then ends those of hosts that are slow but honest.
 // A move that gets no place asks by its pace instead ([rebuildPace.quietFor]), and may learn of its end a beat late.
 type longPolls struct {
 	limit int64
@@ -66,8 +66,8 @@ func (p rebuildPace) endsWithin(wait time.Duration, all int64) bool {
 	return float64(all-p.made)*time.Since(p.began).Seconds() < float64(p.made)*wait.Seconds()
 }
 
-// quietFor returns for how long a rebuild need not be asked about, given its host's link in bytes a second. A storm has more
-// moves than a keeper has connections, so each poll costs a handshake.
+// quietFor returns for how long a rebuild need not be asked about, given its host's link in bytes a second. A storm may have more
+// moves than a keeper has connections, and each poll then costs a handshake.
 //
 // The next poll comes a beat before the end that the pace foretells, in time for a long poll. A pace can change, but no
 // download outruns its link. So the poll also comes at most half a beat after the soonest end that the link allows.
@@ -101,8 +101,9 @@ func (s *Service) awaitNextPoll(ctx context.Context, mv *move, earliest, due, li
 // poll, and the next poll is then due after quiet.
 func (s *Service) pollRebuild(ctx context.Context, mv *move, wait api.RebuildWait, answerTime time.Duration) (_ api.Progress, quiet time.Duration, _ error) {
 	timeout := wait.Wait + answerTime
-	// Half of the budget is not always enough for the other calls, as when many hosts are slow.
-	if !s.Client.HalfFull(mv.to.Peer) && s.polls.begin(mv.pace.endsWithin(wait.Wait, mv.Bytes)) {
+	ctx = s.ForPoll(ctx, mv.to)
+	// Half of the budget is not always enough for the other calls, as when many hosts are slow or have no seat yet.
+	if !s.Client.HalfFull(ctx, mv.to.Peer) && s.polls.begin(mv.pace.endsWithin(wait.Wait, mv.Bytes)) {
 		defer s.polls.end()
 	} else {
 		wait.Wait = 0
