@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"syscall"
@@ -27,6 +28,8 @@ type ClientOptions struct {
 	Source  netip.Addr // the address that connections of its family come from
 	Pacer   Pacer
 	MaxIdle int // connections kept between calls
+	// MaxIdleBytes bounds the memory of those.
+	MaxIdleBytes int64
 	// IdleRoom lowers MaxIdle for as long as calls need the descriptors.
 	IdleRoom func() int
 	// MaxConns bounds the connections in all. A call that needs one more waits for another call to end.
@@ -67,7 +70,7 @@ type Client struct {
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, relays: opts.Relays, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
-	c.idle.roomNow = opts.IdleRoom
+	c.idle.roomNow, c.idle.mostBytes = opts.IdleRoom, cmp.Or(opts.MaxIdleBytes, math.MaxInt64)
 	c.open, c.setClosed = context.WithCancel(context.Background())
 	if c.connect = opts.Dial; c.connect == nil {
 		if c.connect = dialTCP(opts); opts.Proxy != nil {

@@ -15,8 +15,6 @@ const (
 	// defaultMaxIdle is 120 MiB, at about 30 KiB a connection.
 	defaultMaxIdle = 4096
 	maxIdlePerPeer = 64
-	// maxIdleBytes bounds the memory of the idle connections, however many descriptors there are. See [conn.footprint].
-	maxIdleBytes = 512 << 20
 	// IdleTimeout is how long a client keeps an unused connection. It is shorter than a server's stallTimeout, so that it is nearly
 	// always the client that closes.
 	IdleTimeout = stallTimeout / 2
@@ -46,8 +44,9 @@ const (
 
 // pool holds the connections that are between calls. [pool.leastMissed] says which is closed when it is full.
 type pool struct {
-	room    int
-	roomNow func() int // see [ClientOptions.IdleRoom]; may be nil
+	room      int
+	mostBytes int64      // see [conn.footprint]
+	roomNow   func() int // see [ClientOptions.IdleRoom]; may be nil
 
 	mu      sync.Mutex
 	byPeer  map[Peer][]*conn       // oldest first
@@ -110,7 +109,7 @@ func (p *pool) keep(c *conn, claim Claim) (surplus []*conn) {
 	}
 	c.idleSince, c.place, c.claim, c.claimPlace = time.Now(), p.byAge.PushBack(c), claim, p.byClaim[claim].PushBack(c)
 	p.byPeer[c.to], p.bytes = append(p.byPeer[c.to], c), p.bytes+c.footprint()
-	for p.byAge.Len() > p.room || p.bytes > maxIdleBytes {
+	for p.byAge.Len() > p.room || p.bytes > p.mostBytes {
 		surplus = append(surplus, p.remove(p.leastMissed()))
 	}
 	if p.sweep == nil {

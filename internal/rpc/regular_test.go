@@ -18,13 +18,14 @@ import (
 type rounds struct {
 	t               testing.TB
 	client          *rpc.Client
+	polling         context.Context // of the calls
 	regular, others []rpc.Peer
 	dials, open     atomic.Int64
 }
 
 // newRounds has the room come from IdleRoom if lent is set, and else from MaxIdle.
 func newRounds(t testing.TB, regular, others, room int, lent bool) *rounds {
-	r, network, claims := &rounds{t: t}, rpctest.NewNetwork(), map[rpc.Peer]rpc.Claim{}
+	r, network, claims := &rounds{t: t, polling: t.Context()}, rpctest.NewNetwork(), map[rpc.Peer]rpc.Claim{}
 	var peers []rpc.Peer
 	for i := range regular + others {
 		node := rpctest.Start(t, network.Anyone())
@@ -34,9 +35,10 @@ func newRounds(t testing.TB, regular, others, room int, lent bool) *rounds {
 		}
 	}
 	r.regular, r.others = peers[:regular], peers[regular:]
+	budget := rpc.NewBudget(1, 1<<20, time.Second)
 	opts := rpc.ClientOptions{
 		Dial: rpctest.Dial(t), MaxIdle: room,
-		Payer: func(to rpc.Peer) rpc.Payer { return rpc.Payer{Claim: claims[to]} },
+		Payer: func(to rpc.Peer) rpc.Payer { return rpc.Payer{Budget: budget, Claim: claims[to]} },
 		Watch: func(c net.Conn) net.Conn {
 			r.dials.Add(1)
 			r.open.Add(1)
@@ -55,7 +57,7 @@ func newRounds(t testing.TB, regular, others, room int, lent bool) *rounds {
 func (r *rounds) call(peers ...rpc.Peer) int64 {
 	before := r.dials.Load()
 	for _, peer := range peers {
-		if _, err := whoami.Do(r.t.Context(), r.client, peer, rpc.None{}); err != nil {
+		if _, err := whoami.Do(r.polling, r.client, peer, rpc.None{}); err != nil {
 			r.t.Error(err)
 		}
 	}

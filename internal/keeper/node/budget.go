@@ -29,10 +29,13 @@ const (
 // descriptors that calls are not using, since a call on a new connection costs as much as fifteen on a kept one.
 const minIdle = 2_350
 
+// idleBytes bounds their memory, however many descriptors there are. One takes 9 to 49 KiB.
+const idleBytes = 512 << 20
+
 // usualOpenFiles is the limit on descriptors that a keeper's limits on connections are made to fit.
 const usualOpenFiles = 20_000
 
-// furtherFiles returns the descriptors beyond the usual. Package rpc bounds the memory that idle connections take of them.
+// furtherFiles returns the descriptors beyond the usual.
 func (c *Config) furtherFiles() int { return min(max(0, c.OpenFiles-usualOpenFiles), 1<<20) }
 
 // ownHolders returns this keeper's share of the hosts that have seats. Free keys do not raise it.

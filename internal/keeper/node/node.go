@@ -92,7 +92,7 @@ func New(cfg Config, c *catalog.Catalog, started time.Time) *Node {
 	}
 	n.Relays = rpc.NewRelays(d.CallOverdue())
 	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{
-		MaxIdle: n.mostIdle(), IdleRoom: n.idleRoom, Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf, Relays: n.Relays,
+		MaxIdle: n.mostIdle(), MaxIdleBytes: idleBytes, IdleRoom: n.idleRoom, Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf, Relays: n.Relays,
 	})
 	n.Tasks = task.NewRunner(d, cfg.Log, n.News)
 	n.Health.init(d)

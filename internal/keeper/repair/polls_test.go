@@ -156,3 +156,31 @@ func TestAMoveIsPolledByItsPaceAndItsEndIsSeenWithinABeat(t *testing.T) {
 		})
 	}
 }
+
+// B1702
+func TestPollsThatHangKeepNoOtherCallWaiting(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		swarm := keepertest.OneGroup(t)
+		k := serviceOn(swarm)
+		api.Ping.Handle(swarm.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) { return api.PingReply{}, nil })
+		api.AwaitRebuild.Handle(swarm.Server, func(ctx context.Context, _ rpc.Caller, _ api.RebuildWait) (api.Progress, error) {
+			<-ctx.Done()
+			return api.Progress{}, ctx.Err()
+		})
+		budget := rpc.NewBudget(4, 1<<20, k.Deadline.BudgetWait())
+		k.Client = rpc.NewClient(k.Self, rpc.ClientOptions{Dial: k.Dial, Payer: func(to rpc.Peer) rpc.Payer { return rpc.Payer{Budget: budget, Name: to.Addr} }})
+		defer k.Client.Close()
+		var polls sync.WaitGroup
+		defer polls.Wait()
+		for range 8 {
+			polls.Go(func() {
+				_, _, _ = k.pollRebuild(t.Context(), &move{Move: &planner.Move{}, to: swarm.Host}, api.RebuildWait{}, time.Minute)
+			})
+		}
+		time.Sleep(k.Deadline.BudgetWait() / 2)
+		began := time.Now()
+		if _, err := api.Ping.Do(t.Context(), k.Client, swarm.Host.Peer, api.PingRequest{}); err != nil || time.Since(began) > k.Deadline.BudgetWait()/4 {
+			t.Errorf("a call took %v: %v", time.Since(began), err)
+		}
+	})
+}
