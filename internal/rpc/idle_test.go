@@ -32,7 +32,7 @@ func TestPolledPeersShareWhatRegularOnesLeaveOfAFullPool(t *testing.T) {
 	})
 }
 
-var zeros = rpc.Call[int, []byte]{Path: "/test/zeros"}
+var padding = rpc.Call[int, []byte]{Path: "/test/padding"}
 
 func TestIdleConnectionsAreBoundedByTheirMemory(t *testing.T) {
 	const peers = 12
@@ -47,8 +47,8 @@ func TestIdleConnectionsAreBoundedByTheirMemory(t *testing.T) {
 			defer client.Close()
 			for range peers {
 				node := rpctest.Start(t, network.Anyone())
-				zeros.Handle(node.Server, func(_ context.Context, _ rpc.Caller, size int) ([]byte, error) { return make([]byte, size), nil })
-				if reply, err := zeros.Do(t.Context(), client, node.Peer, size); err != nil || len(reply) != size {
+				padding.Handle(node.Server, func(_ context.Context, _ rpc.Caller, size int) ([]byte, error) { return make([]byte, size), nil })
+				if reply, err := padding.Do(t.Context(), client, node.Peer, size); err != nil || len(reply) != size {
 					t.Fatal(len(reply), err)
 				}
 			}
