@@ -29,6 +29,7 @@ func (s *Service) Tick(v *view.View) {
 	s.startComparisons(v)
 	var due [][]load.Challenge
 	defer func() { s.enqueueInTurn(due) }() // even after a panic, since they count as open
+	room := s.load.RoomAhead()
 	for h := range s.members.Own() {
 		s.hosts.With(h.Monitor, func(a *hostAudit) {
 			h.Record = h.Status.Unrecorded.With(h.Record)
@@ -37,7 +38,9 @@ func (s *Service) Tick(v *view.View) {
 			if v.Session == 0 || !h.Ready && !h.Missed {
 				return
 			}
-			due = append(due, s.dueChallenges(h, a))
+			if challenges := s.dueChallenges(h, a, room <= 0); len(challenges) > 0 {
+				due, room = append(due, challenges), room-len(challenges)
+			}
 			s.startHints(h, a)
 			present := h.Ready || h.Status.OnlySlow // Otherwise package members judges the time for which it is down.
 			if present {

@@ -24,8 +24,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
-// dueChallenges returns those of a host's challenges that are due, once a beat.
-func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit) (due []load.Challenge) {
+// dueChallenges returns those of a host's challenges that are due, once a beat. If full is set, it leaves out those that can wait.
+func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit, full bool) (due []load.Challenge) {
 	if h.Now.Real-a.lastRound < s.Deadline.Beat() {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit) (due []load.Cha
 		a.lastSource = h.Now.Real
 	}
 	w, record, held := h.Monitor, h.Record, s.Catalog.GroupsOf(h.Record.Num)
-	link := judge.Link{Up: h.Status.Up, Slots: s.slotsIn, Storm: s.load.InStorm() || s.load.Behind(s.load.Lag())}
+	link := judge.Link{Up: h.Status.Up, Slots: s.slotsIn, Storm: s.load.InStorm() || s.load.Behind(s.load.Lag()), KeeperFull: full}
 	last := s.goesLast(h, a)
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		history.SetLink(link)

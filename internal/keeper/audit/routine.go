@@ -24,7 +24,7 @@ var routineProbeTask = &task.Kind{Name: "routine read probe", Limit: 64}
 // A storm needs the links, so it shortens these probes. It must not space them out: its checks take longer,
 // and rebuilders and readers avoid a host that has once failed them, so they would not complain again.
 func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
-	now, record, period := h.Now, h.Record, s.Settings.ProbeInterval()
+	now, period := h.Now, s.Settings.ProbeInterval()
 	if a.lastProbe == 0 {
 		a.lastProbe = now.Real - time.Duration(node.Rand.Int64N(int64(period)))
 		// A keeper that has restarted has forgotten any complaints that the catalog refused.
@@ -34,9 +34,10 @@ func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
 		period = s.Deadline.Unobserved()
 	}
 	due := now.Real-a.lastProbe >= period
-	if !due && !a.probeSoon || record.Standing != api.Good || s.Starting() {
+	if !due && !a.probeSoon || h.Record.Standing != api.Good || s.Starting() {
 		return
 	}
+	record := h.Record // It goes to the heap, so not for every host in every tick.
 	if s.Tasks.Start(routineProbeTask, record.Num, func(ctx context.Context) error { s.routineProbe(ctx, record); return nil }) {
 		// An extra probe leaves the schedule alone, or all hosts would fall due together ever after.
 		// The next is early by a random time, or a host could serve only when it knew that one was due.

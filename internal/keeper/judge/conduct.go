@@ -42,7 +42,7 @@ type conduct struct {
 // Close ends a challenge that [Host.Due] returned.
 func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	s := h.shelf(id)
-	s.open, s.owed, s.bare = false, o == Void, o == Excused
+	s.open, s.owed, s.void, s.bare = false, o == Void, o == Void, o == Excused
 	h.openSlots -= s.slots
 	if h.open--; o != Void {
 		s.next = s.asked + h.untilTurn(id, s.asked)
@@ -76,7 +76,7 @@ func (h *Host) ResumeStalls(now time.Duration, clock group.Instant, recorded Off
 // host's other shelves are challenged early, unless they just have been.
 func (h *Host) Lost(now Time) {
 	h.losses.Add(h.deadline, LostShelf, now.instant())
-	if now.Real-h.lastHurry > h.deadline.ProofBacklog() {
+	if h.urgent = true; now.Real-h.lastHurry > h.deadline.ProofBacklog() {
 		h.Hurry()
 	}
 }

@@ -19,6 +19,8 @@ type Link struct {
 	Up    int64              // in bytes a second, by the host's own word; zero if it has met no limit
 	Slots func(group.ID) int // on one of its shelves
 	Storm bool               // repairs, or the keeper's own queue, may be making any host late
+	// KeeperFull means that the keeper has no room just now for challenges that can wait for their turn.
+	KeeperFull bool
 }
 
 // backlog estimates how long a host's link needs for the answers that it owes. Answers share the link, so each

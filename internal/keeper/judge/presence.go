@@ -27,7 +27,7 @@ type Host struct {
 // NewHost returns the history of a host that has not been heard from yet.
 func NewHost(num group.HostNum, network settings.Network) *Host {
 	h := &Host{num: num, deadline: network.Deadline, period: network.ProofPeriod()}
-	h.hurry = true
+	h.HurryIfRoom()
 	return h
 }
 

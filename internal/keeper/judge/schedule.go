@@ -30,6 +30,7 @@ type schedule struct {
 	listed    time.Duration // real; when shelves was last brought up to date
 	through   time.Duration // real; see [Host.ProvedThrough]
 	hurry     bool          // every shelf is to be challenged ahead of its turn
+	urgent    bool          // and that is for something that the host did, so no keeper is too busy for it
 	lastHurry time.Duration // real
 	lagged    time.Duration // real; when the host last passed a challenge late
 	lagging   bool          // and it has passed none promptly since
@@ -45,6 +46,7 @@ type shelf struct {
 	next     time.Duration // real; its first turn that no finished challenge covers
 	slots    int           // when it was last due
 	owed     bool          // it is to be challenged ahead of its turn
+	void     bool          // its last challenge came to nothing
 	bare     bool          // it had nothing to prove, when last asked
 	open     bool
 	unqueued bool // few other challenges were open when it was asked
@@ -87,7 +89,11 @@ func (h *Host) inherit(s *shelf) {
 func (h *Host) ProvedThrough() time.Duration { return h.through }
 
 // Hurry has all the host's shelves challenged ahead of their turn.
-func (h *Host) Hurry() { h.hurry = true }
+func (h *Host) Hurry() { h.hurry, h.urgent = true, true }
+
+// HurryIfRoom is [Host.Hurry] for a host that has given no cause, and whose shelves this keeper has only yet to see. Thousands
+// of hosts are so at once, and all their challenges together would make those late whose turn has come. See [Link.KeeperFull].
+func (h *Host) HurryIfRoom() { h.hurry = true }
 
 // Settled reports whether every shelf has been challenged to an outcome since the last
 // [Host.Hurry].
@@ -123,7 +129,7 @@ func (h *Host) Due(now Time, held []group.ID) (ids []group.ID) {
 			if due, s.due = append(due, waitingShelf{s, s.asked}), s.asked+h.untilTurn(s.id, s.asked); s.inherited {
 				s.due = now.Real // The delay so far is not this keeper's.
 			}
-		case s.owed:
+		case s.owed && (s.void || h.urgent || h.doubtAge > 0 || !h.link.KeeperFull):
 			owed, s.due = append(owed, waitingShelf{s, h.untilTurn(s.id, from)}), now.Real
 		case s.bare && now.Real-s.asked > h.deadline.Recheck():
 			bare, s.due = append(bare, waitingShelf{shelf: s}), now.Real
@@ -201,7 +207,7 @@ func (h *Host) update(now Time, held []group.ID) {
 	if !h.lists(held) {
 		h.relist(cmp.Or(h.listed, now.Real), held)
 	}
-	h.listed, h.through, h.allSlots = now.Real, now.Real, 0
+	h.listed, h.through, h.allSlots, h.urgent = now.Real, now.Real, 0, h.urgent && !h.Settled()
 	for i := range held {
 		s := &h.shelves[i]
 		s.owed, h.through, h.allSlots = s.owed || h.hurry, min(h.through, s.next), h.allSlots+s.slots

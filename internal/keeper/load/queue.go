@@ -28,14 +28,16 @@ const lastEvery = 16
 //
 // The queue's length is bounded by the challenges that may be open on each host.
 type queue struct {
-	mu            sync.Mutex
-	room, running int // permits in all, and those that are taken
-	waiting       []Challenge
-	last          []Challenge   // see [Challenge.Last]
-	sinceLast     int           // how many others have begun since one of those
-	backedUp      time.Duration // when the queue was last empty
-	left          time.Duration // when a permit was last returned
-	answered      time.Duration // when the latest challenge that has had an answer began
+	mu               sync.Mutex
+	room, running    int // permits in all, and those that are taken
+	waiting          []Challenge
+	last             []Challenge   // see [Challenge.Last]
+	sinceLast        int           // how many others have begun since one of those
+	backedUp         time.Duration // when the queue was last empty
+	left             time.Duration // when a permit was last returned
+	begun, begunLast int           // challenges in this beat, and in the one before
+	beatBegan        time.Duration
+	answered         time.Duration // when the latest challenge that has had an answer began
 }
 
 // Challenge is a challenge that is due.
@@ -78,7 +80,7 @@ func (q *queue) next() (s Challenge, ok bool) {
 		from, q.sinceLast = &q.last, 0
 	}
 	s, (*from)[0] = (*from)[0], Challenge{}
-	*from, q.running = (*from)[1:], q.running+1
+	*from, q.running, q.begun = (*from)[1:], q.running+1, q.begun+1
 	return s, true
 }
 
@@ -155,6 +157,22 @@ func (q *queue) overtaken(t *Permit, by time.Duration) bool {
 func (s *Service) Enqueue(c Challenge) {
 	s.queue.add(s.SteadyTime(), c)
 	s.startNext()
+}
+
+// RoomAhead returns how many challenges to queue before leaving out those that can wait. The queue then holds about a beat of work, so
+// that those whose turn has come are not late, and stores need not wait for them. A storm needs the processor, and leaves them little.
+func (s *Service) RoomAhead() int {
+	q, now := &s.queue, s.SteadyTime()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if since, beat := now-q.beatBegan, s.Deadline.Beat(); since >= beat {
+		q.begun, q.begunLast, q.beatBegan = 0, int(float64(q.begun)*float64(beat)/float64(since)), now
+	}
+	room := 2*usualPermits - len(q.waiting)
+	if !s.InStorm() {
+		room += q.begunLast
+	}
+	return room
 }
 
 // Tick sets the number of permits by the keeper's load, and starts the challenges that fit.

@@ -93,9 +93,9 @@ func (m *Monitor) Publish(f func(*view.Status)) {
 	m.locked(func(h *host, _ judge.Time) { f(&h.status) })
 }
 
-// ProveSoon has all the host's shelves challenged ahead of their turn.
+// ProveSoon has all the host's shelves challenged ahead of their turn, as far as this keeper has room.
 func (m *Monitor) ProveSoon() {
-	m.WithHistory(func(history *judge.Host, _ judge.Time) { history.Hurry() })
+	m.WithHistory(func(history *judge.Host, _ judge.Time) { history.HurryIfRoom() })
 }
 
 // NoteLoss records that one of the host's shelves has failed outside a challenge.

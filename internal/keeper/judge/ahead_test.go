@@ -1,0 +1,44 @@
+package judge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
+
+// B1702
+func TestAFullKeeperChallengesShelvesAheadOfTheirTurnOnlyForACause(t *testing.T) {
+	held, period := shelves(600), network.ProofPeriod()
+	for name, c := range map[string]struct {
+		cause  func(*story)
+		within time.Duration
+	}{
+		"new to the keeper": {func(*story) {}, period + 2*beat},
+		"restarted":         {func(s *story) { s.host.Hurry() }, grace / 2},
+		"came back":         {func(s *story) { s.host.Returned(s.now()) }, grace / 2},
+		"lost a shelf":      {func(s *story) { s.host.Lost(s.now()) }, grace / 2},
+	} {
+		s, asked := newStory(), map[group.ID]bool{}
+		pass := func(id group.ID) Outcome { asked[id] = true; return Passed }
+		s.host.SetLink(Link{KeeperFull: true})
+		if s.challenge(period/10, held, pass); len(asked) > len(held)/5 {
+			t.Errorf("%d of %d shelves were asked in a tenth of a period", len(asked), len(held))
+		}
+		c.cause(s)
+		if s.challenge(c.within, held, pass); len(asked) < len(held) || !s.host.Settled() {
+			t.Errorf("%s: %d of %d shelves were asked in %v", name, len(asked), len(held), c.within)
+		}
+	}
+}
+
+func TestAFullKeeperRepeatsAChallengeThatCameToNothing(t *testing.T) {
+	s, held, asked := newStory(), shelves(1), 0
+	s.host.SetLink(Link{KeeperFull: true})
+	for asked == 0 {
+		s.challenge(beat, held, func(group.ID) Outcome { asked++; return Void })
+	}
+	if s.challenge(beat, held, func(group.ID) Outcome { asked++; return Passed }); asked != 2 {
+		t.Errorf("the shelf was asked %d times", asked)
+	}
+}
