@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -21,13 +22,14 @@ const (
 	ownCalls, ownBytes           = 2560, 320 << 20
 	holderCalls, holderBytes     = 2048, 128 << 20
 	pollCalls, pollBytes         = 3072, 64 << 20
+	silentCalls, silentBytes     = 1024, 64 << 20
 	strangerCalls, strangerBytes = 768, 64 << 20
 	readProbes                   = 192 // as many as the checks that package audit runs at once
 )
 
 // minIdle is the room for idle connections while every budget is full. They also borrow the
 // descriptors that calls are not using, since a call on a new connection costs as much as fifteen on a kept one.
-const minIdle = 2_350
+const minIdle = 1_300
 
 // idleBytes bounds their memory, however many descriptors there are. One takes 9 to 49 KiB.
 const idleBytes = 512 << 20
@@ -48,12 +50,12 @@ func (n *Node) ownHolders() int {
 func (n *Node) FurtherCallers() int { return min(n.furtherFiles()/4, n.ownHolders()) }
 
 func (n *Node) mostIdle() int {
-	return n.Connections(minIdle+heartbeats+ownCalls+holderCalls+pollCalls+strangerCalls) + n.furtherFiles()
+	return n.Connections(minIdle+heartbeats+ownCalls+holderCalls+pollCalls+silentCalls+strangerCalls) + n.furtherFiles()
 }
 
 func (n *Node) idleRoom() int {
 	b := n.budget
-	unused := b.pings.Unused() + b.own.Unused() + b.holders.Unused() + b.polls.Unused() + b.strangers.Unused()
+	unused := b.pings.Unused() + b.own.Unused() + b.holders.Unused() + b.polls.Unused() + b.silent.Unused() + b.strangers.Unused()
 	return n.Connections(minIdle) + unused + n.furtherFiles() - n.FurtherCallers()
 }
 
@@ -76,6 +78,7 @@ type callBudget struct {
 	own       *rpc.Budget         // this keeper's hosts with seats: mostly challenges and inventories
 	holders   *rpc.Budget         // other keepers' hosts with seats: mostly orders, first proofs and stores
 	polls     *rpc.Budget         // see [Node.ForPoll]
+	silent    *rpc.Budget         // hosts with seats that answer no ping. Calls pile up at each, and would fill any budget
 	strangers *rpc.Budget         // any other key
 	reads     *semaphore.Weighted // see [Node.BeginReadProbe]
 }
@@ -89,6 +92,7 @@ func newCallBudget(cfg *Config) callBudget {
 		own:       rpc.NewBudget(cfg.Connections(ownCalls), ownBytes, d.BudgetWait()),
 		holders:   rpc.NewBudget(cfg.Connections(holderCalls), holderBytes, patient),
 		polls:     rpc.NewBudget(cfg.Connections(pollCalls), pollBytes, patient),
+		silent:    rpc.NewBudget(cfg.Connections(silentCalls), silentBytes, d.BudgetWait()),
 		strangers: rpc.NewBudget(cfg.Connections(strangerCalls), strangerBytes, d.BudgetWait()),
 		reads:     semaphore.NewWeighted(int64(cfg.Connections(readProbes))),
 	}
@@ -142,7 +146,9 @@ func (n *Node) PayerOf(to rpc.Peer) rpc.Payer {
 		return rpc.Payer{}
 	}
 	if h, ok := n.Catalog.HostByID(to.ID); ok && h.Peer == to && n.Catalog.ShelfCount(h.Num) > 0 {
-		if v.Host(h.Num).Keeper == n.ID() {
+		if host := v.Host(h.Num); host.Status.Standing == api.Silent && !host.Status.OnlySlow {
+			return rpc.Payer{Budget: n.budget.silent, Name: string(to.ID[:])}
+		} else if host.Keeper == n.ID() {
 			return rpc.Payer{Budget: n.budget.own, Name: string(to.ID[:]), Claim: rpc.Regular}
 		}
 		return rpc.Payer{Budget: n.budget.holders, Name: string(to.ID[:])}
