@@ -45,6 +45,19 @@ func (s *Service) HasRoomFor(kind *task.Kind) bool {
 	return s.Tasks.Count(kind) < max(1, s.queue.size()/2)
 }
 
+// PollGap returns how long a rebuild that is not about to end may go without a poll. Polls are most of a storm's
+// calls, and the only ones that can be left out, so they give way to proofs and stores when the processor is short.
+func (s *Service) PollGap() time.Duration { return time.Duration(s.pollGap.Load()) }
+
+// spacePolls widens the gap until the run queue is long at no more than a fifth of the ticks.
+func (s *Service) spacePolls(busy bool) {
+	gap := s.PollGap() * 49 / 50
+	if busy {
+		gap = min(max(gap, s.Deadline.Beat())*11/10, s.Deadline.LongestPollGap())
+	}
+	s.pollGap.Store(int64(gap))
+}
+
 // AwaitProcessor returns once the run queue is short, or after a twentieth of a second. It is for work that comes in
 // millions of small pieces. Thousands of those at once would do no more, and every step of a write or a ping would wait behind them all.
 func (s *Service) AwaitProcessor() {

@@ -183,6 +183,7 @@ func (s *Service) Tick() {
 		s.overloadedAt.Store(int64(now))
 	}
 	s.queue.resize(pressure{busy: busy, overloaded: overloaded, stuck: s.queue.stuck(now, s.Deadline.Beat())})
+	s.spacePolls(busy)
 	s.startNext()
 }
 

@@ -23,6 +23,7 @@ type Service struct {
 	link         linkPace
 	overloadedAt atomic.Int64 // steady time
 	stormAt      atomic.Int64 // likewise
+	pollGap      atomic.Int64 // see [Service.PollGap]
 }
 
 // New returns the service. It starts nothing.

@@ -71,14 +71,18 @@ func (p rebuildPace) endsWithin(wait time.Duration, all int64) bool {
 //
 // The next poll comes a beat before the end that the pace foretells, in time for a long poll. A pace can change, but no
 // download outruns its link. So the poll also comes at most half a beat after the soonest end that the link allows.
+// A keeper that is short of processor may leave a longer gap than that.
 // A rebuild that has made nothing has no pace, and may turn out to have its slots on disk.
-func (p rebuildPace) quietFor(all, link int64, d settings.Deadline) time.Duration {
-	if p.made <= 0 || link <= 0 {
-		return 0
+func (p rebuildPace) quietFor(all, link int64, gap time.Duration, d settings.Deadline) time.Duration {
+	if p.made <= 0 {
+		return min(gap, 3*d.Beat())
 	}
-	left, beat := float64(all-p.made), d.Beat().Seconds()
-	atPace, soonest := left*time.Since(p.began).Seconds()/float64(p.made), left/float64(link)
-	return time.Duration(max(0, min(atPace-beat, soonest+beat/2, d.LongestPollGap().Seconds())) * float64(time.Second))
+	left, beat, soonest := float64(all-p.made), d.Beat().Seconds(), 0.0
+	if link > 0 {
+		soonest = left / float64(link)
+	}
+	atPace := left * time.Since(p.began).Seconds() / float64(p.made)
+	return time.Duration(max(0, min(atPace-beat, max(soonest+beat/2, gap.Seconds()), d.LongestPollGap().Seconds())) * float64(time.Second))
 }
 
 // awaitNextPoll waits until a time, in steps of a beat. It returns sooner if the move is near its limit, or its host is out of reach,
@@ -112,7 +116,7 @@ func (s *Service) pollRebuild(ctx context.Context, mv *move, wait api.RebuildWai
 	p, err := node.Ask(ctx, s.Node, timeout, api.AwaitRebuild, mv.to.Peer, wait)
 	if mv.pace.made = p.Bytes; wait.Wait == 0 && !mv.Standby && !mv.inPlace() { // Those two read their own disks.
 		v := s.View()
-		quiet = mv.pace.quietFor(mv.Bytes, cmp.Or(v.Host(mv.to.Num).Status.Down, v.DownLink), s.Deadline)
+		quiet = mv.pace.quietFor(mv.Bytes, cmp.Or(v.Host(mv.to.Num).Status.Down, v.DownLink), s.load.PollGap(), s.Deadline)
 	}
 	return p, quiet, err
 }
