@@ -33,12 +33,13 @@ func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit, full bool) (due
 	if s.rebuildsLack(h.Record.Num, func(c erasure.Code) int { return c.K }) {
 		a.lastSource = h.Now.Real
 	}
-	w, record, held := h.Monitor, h.Record, s.Catalog.GroupsOf(h.Record.Num)
+	s.held = s.Catalog.GroupsInto(s.held, h.Record.Num)
+	w, record := h.Monitor, h.Record
 	link := judge.Link{Up: h.Status.Up, Slots: s.slotsIn, Storm: s.load.InStorm() || s.load.Behind(s.load.Lag()), KeeperFull: full}
 	last := s.goesLast(h, a)
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		history.SetLink(link)
-		for _, id := range history.Due(now, held) {
+		for _, id := range history.Due(now, s.held) {
 			due = append(due, load.Challenge{Due: history.DueSince(id), Last: last, Bytes: s.answerBytes(id, last), Run: func(ctx context.Context, permit *load.Permit) {
 				outcome, covered := judge.Void, s.filesSoFar(id)
 				guard.Run(func() { outcome = s.challenge(ctx, permit, record, w, id) })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -29,7 +30,8 @@ type Service struct {
 	checked    recent.Times[hostComplaint] // when each last had a verdict
 	checking   sync.Map                    // the shelves whose complaints are being checked now
 
-	comparedThrough time.Time // the groups whose turns came earlier have had them; only Tick uses it
+	comparedThrough time.Time  // the groups whose turns came earlier have had them; only Tick uses it
+	held            []group.ID // scratch space for [Service.Tick]
 }
 
 // New returns the service. It starts nothing.

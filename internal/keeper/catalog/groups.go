@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -52,9 +53,12 @@ func (c *Catalog) Groups() iter.Seq[*group.Record] {
 }
 
 // GroupsOf returns the groups in which a host has a seat.
-func (c *Catalog) GroupsOf(num group.HostNum) []group.ID {
+func (c *Catalog) GroupsOf(num group.HostNum) []group.ID { return c.GroupsInto(nil, num) }
+
+// GroupsInto is [Catalog.GroupsOf], but overwrites ids if they have room.
+func (c *Catalog) GroupsInto(ids []group.ID, num group.HostNum) []group.ID {
 	return read(c, func(s *state) []group.ID {
-		ids := make([]group.ID, len(s.shelves[num]))
+		ids = slices.Grow(ids[:0], len(s.shelves[num]))[:len(s.shelves[num])]
 		for i, at := range s.shelves[num] {
 			ids[i] = s.groups[at].value.ID
 		}

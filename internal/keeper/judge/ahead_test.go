@@ -42,3 +42,17 @@ func TestAFullKeeperRepeatsAChallengeThatCameToNothing(t *testing.T) {
 		t.Errorf("the shelf was asked %d times", asked)
 	}
 }
+
+func TestShelvesThatAHostGainsOneByOneEachKeepTheirOwnTimes(t *testing.T) {
+	s, all, asked := newStory(), shelves(200), map[group.ID]time.Duration{}
+	pass := func(id group.ID) Outcome { asked[id] = s.now().Real; return Passed }
+	for held := range all {
+		s.challenge(beat, all[:held+1], pass)
+	}
+	s.challenge(network.ProofPeriod()+beat, all, pass)
+	for i, id := range all {
+		if got := s.host.LastProof(id); got == 0 || got != asked[id] {
+			t.Fatalf("shelf %d was last proved at %v, and asked at %v", i, got, asked[id])
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 // makes it once a beat, and starts no ping meanwhile.
 func BenchmarkABeatOfAWorker(b *testing.B) {
 	const hosts, shelves = 8000, 700
-	for _, name := range []string{"calm", "hurried"} {
+	for _, name := range []string{"calm", "hurried", "storm"} {
 		b.Run(name, func(b *testing.B) {
 			network, now := settings.Network{Deadline: settings.Deadline(30 * time.Minute)}, Time{Real: time.Hour, Fair: time.Hour}
 			all, held := make([]*Host, hosts), make([][]group.ID, hosts)
@@ -40,6 +41,8 @@ func BenchmarkABeatOfAWorker(b *testing.B) {
 				for i, h := range all {
 					if name == "hurried" {
 						h.Hurry()
+					} else if name == "storm" && rand.N(4) == 0 { // It has rebuilt a shelf.
+						held[i] = append(held[i], group.NewID())
 					}
 					prove(h, held[i])
 				}

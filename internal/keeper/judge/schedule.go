@@ -57,11 +57,14 @@ type shelf struct {
 
 // shelf returns nil for one that is not known. The pointer holds until the next [Host.Due].
 func (h *Host) shelf(id group.ID) *shelf {
-	at, found := slices.BinarySearchFunc(h.byID, id, func(at int32, id group.ID) int { return bytes.Compare(h.shelves[at].id[:], id[:]) })
-	if !found {
-		return nil
+	if at, found := h.search(id); found {
+		return &h.shelves[h.byID[at]]
 	}
-	return &h.shelves[h.byID[at]]
+	return nil
+}
+
+func (h *Host) search(id group.ID) (inByID int, found bool) {
+	return slices.BinarySearchFunc(h.byID, id, func(at int32, id group.ID) int { return bytes.Compare(h.shelves[at].id[:], id[:]) })
 }
 
 // Resume carries on from another keeper's [Host.ProvedThrough], so that the turns
@@ -204,8 +207,10 @@ func (h *Host) DueSince(id group.ID) time.Duration { return h.shelf(id).due }
 
 // update brings the list of shelves into line with the catalog's.
 func (h *Host) update(now Time, held []group.ID) {
-	if !h.lists(held) {
-		h.relist(cmp.Or(h.listed, now.Real), held)
+	if since := cmp.Or(h.listed, now.Real); len(h.shelves) == 0 || !h.begins(held) {
+		h.relist(since, held)
+	} else {
+		h.extend(since, held[len(h.shelves):])
 	}
 	h.listed, h.through, h.allSlots, h.urgent = now.Real, now.Real, 0, h.urgent && !h.Settled()
 	for i := range held {
@@ -217,17 +222,36 @@ func (h *Host) update(now Time, held []group.ID) {
 	}
 }
 
-// lists reports whether the shelves are just those, in that order.
-func (h *Host) lists(held []group.ID) bool {
-	if len(held) != len(h.shelves) {
+// begins reports whether held begins with all the shelves, in their order.
+func (h *Host) begins(held []group.ID) bool {
+	if len(held) < len(h.shelves) {
 		return false
 	}
-	for i, id := range held {
-		if h.shelves[i].id != id {
+	for i := range h.shelves {
+		if h.shelves[i].id != held[i] {
 			return false
 		}
 	}
 	return true
+}
+
+// extend is [Host.relist] for a host that has only gained shelves, as nearly all do every few beats of a storm.
+func (h *Host) extend(since time.Duration, gained []group.ID) {
+	if size := len(h.shelves) + len(gained); size > cap(h.shelves) { // Append would leave a quarter unused.
+		h.shelves = append(make([]shelf, 0, size+size/64), h.shelves...)
+	}
+	for _, id := range gained {
+		at, _ := h.search(id)
+		h.byID, h.shelves = slices.Insert(h.byID, at, int32(len(h.shelves))), append(h.shelves, h.newShelf(id, since))
+	}
+}
+
+func (h *Host) newShelf(id group.ID, since time.Duration) shelf {
+	s := shelf{id: id, asked: since, sound: since, next: since + h.untilTurn(id, since)}
+	if h.weigh(&s); h.listed == 0 && h.through != 0 {
+		h.inherit(&s)
+	}
+	return s
 }
 
 // relist forgets the shelves that have left, unless a challenge is open. A new shelf has just passed
@@ -235,14 +259,10 @@ func (h *Host) lists(held []group.ID) bool {
 func (h *Host) relist(since time.Duration, held []group.ID) {
 	shelves := make([]shelf, len(held))
 	for i, id := range held {
-		s := &shelves[i]
 		if known := h.shelf(id); known != nil {
-			*s, known.open = *known, false // so that only those that have left are open in the old list
-			continue
-		}
-		*s = shelf{id: id, asked: since, sound: since, next: since + h.untilTurn(id, since)}
-		if h.weigh(s); h.listed == 0 && h.through != 0 {
-			h.inherit(s)
+			shelves[i], known.open = *known, false // so that only those that have left are open in the old list
+		} else {
+			shelves[i] = h.newShelf(id, since)
 		}
 	}
 	for _, s := range h.shelves {

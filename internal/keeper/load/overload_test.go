@@ -203,3 +203,21 @@ func TestTheListenerSlowsCallersAndNeverShuts(t *testing.T) {
 		}
 	})
 }
+
+// B1702
+func TestPollsAreSpacedOutOnlyWhileTheProcessorIsShort(t *testing.T) {
+	simtest.RunAlone(t, func(t *testing.T) {
+		k := newService(t)
+		ticks := func() {
+			for range 200 {
+				k.Tick()
+			}
+		}
+		if whileBusy(ticks); k.PollGap() < k.Deadline.LongestPollGap()/2 {
+			t.Errorf("a busy keeper leaves only %v between polls", k.PollGap())
+		}
+		if ticks(); k.PollGap() > k.Deadline.Beat() {
+			t.Errorf("an idle keeper leaves %v between polls", k.PollGap())
+		}
+	})
+}

@@ -184,3 +184,21 @@ func TestPollsThatHangKeepNoOtherCallWaiting(t *testing.T) {
 		}
 	})
 }
+
+// B1702
+func TestAKeeperThatIsShortOfProcessorPollsSeldomAndStillSeesTheEndInTime(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const size, takes = 1000, 80 * time.Second // so small that its link could end it at any moment
+		d := settings.Deadline(30 * time.Minute)
+		for gap, most := range map[time.Duration]int{0: 17, d.LongestPollGap(): 6} {
+			p, polls := rebuildPace{began: time.Now()}, 1
+			for ; p.made < size; polls++ {
+				time.Sleep(max(d.Beat(), p.quietFor(size, 12_500_000, gap, d)))
+				p.made = int64(size * time.Since(p.began) / takes)
+			}
+			if late := time.Since(p.began) - takes; polls > most || late > d.Beat() {
+				t.Errorf("with a gap of %v, the end was seen %v late, after %d polls", gap, late, polls)
+			}
+		}
+	})
+}
