@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
@@ -17,19 +18,34 @@ func TestNoKeyLeavesInATarWhoseCompleteOmitsAPart(t *testing.T) {
 	s := startSwarmWith(t, swarm.Options{Hosts: 5, Keepers: 1, K: 2, N: 4})
 	f := startFront(t, s.Config, holdingNothing)
 	f.want(t, 200, "PUT /b", "")
-	u := f.begin(t, "/b/a")
-	f.want(t, 200, "PUT "+u+"&partNumber=1", string(make([]byte, size))) // With this part first, the upload is no tar.
-	var chosen []string
-	for i, part := range cutInto(size, tarAcross(t, 3*size, madeUpKey)) {
-		f.do(fmt.Sprint("PUT ", u, "&partNumber=", i+2), part)
-		chosen = append(chosen, partXML(i+2, part))
+	// leaks sends some parts with another among them, and has the Complete leave that out.
+	leaks := func(parts []string, at int, extra string) bool {
+		u := f.begin(t, "/b/a")
+		var chosen []string
+		for i, part := range append(slices.Insert(slices.Clone(parts), at, extra), storedAtOnce) {
+			if f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", i+1), part); i != at && i <= len(parts) {
+				chosen = append(chosen, partXML(i+1, part))
+			}
+		}
+		wantRefusals(t, f.do("POST "+u, completion(chosen...)))
+		has, err := s.HostsHave(keyMark)
+		check(t, err)
+		return has
 	}
-	wantRefusals(t, f.do("POST "+u, completion(chosen...)))
-	has, err := s.HostsHave(keyMark)
-	check(t, err)
+	parts := cutInto(size, tarAcross(t, 3*size, madeUpKey))
+	switch {
+	case leaks(parts, 0, string(make([]byte, size))):
+		t.Fatal("the key left after a first part that is no tar")
+	case leaks(parts, 0, tarAcross(t, 9*size, "")[:size]):
+		t.Fatal("the key left within what seemed a member of another tar")
+	case leaks(parts, 1, random(size+1)):
+		t.Fatal("the key left after a part that made the search lose its place")
+	case leaks(cutInto(1500, madeUpKey), 0, random(size)):
+		t.Fatal("a key left that is all of the chosen parts")
+	}
 	var leaked error
-	if has {
-		leaked = errors.New("the upload was refused, but the hosts have some of the key")
+	if leaks(parts, 3, random(size)) {
+		leaked = errors.New("the hosts have a key that was sent with other bytes in its middle")
 	}
 	knownbug.Shows(t, "B5153", leaked)
 }

@@ -117,9 +117,17 @@ func testNoByteOfAKeyReachesAHost(t *testing.T, flags ...string) {
 			u, second := f.begin(t, "/b/block"), fmt.Sprintf("%-600s%s", "-----BEGIN PRIVATE KEY-----", random(size))
 			f.want(t, 200, "PUT "+u+"&partNumber=2", second)
 			f.want(t, 200, "PUT "+u+"&partNumber=1", first)
-			f.want(t, 200, "PUT "+u+"&partNumber=3", random(size))
-			_, err := c.Find(t.Context(), merkle.Sum([]byte(second)))
+			parts := []string{first, second, random(size), random(size), random(size)}
+			for i := 2; i < len(parts); i++ {
+				f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", i+1), parts[i])
+			}
+			_, err := c.Find(t.Context(), merkle.Sum([]byte(parts[2])))
 			check(t, err)
+			if _, err := c.Find(t.Context(), merkle.Sum([]byte(second))); client.CodeOf(err) != client.NotFound {
+				t.Errorf("the part would be a key file if the first were left out, and a search for it gave %v", err)
+			}
+			f.want(t, 200, "POST "+u, completion(partXML(1, first), partXML(2, second), partXML(3, parts[2])))
+			f.wantObject(t, "/b/block", strings.Join(parts[:3], ""))
 		}
 	})
 	t.Run("aws-cli", func(t *testing.T) {

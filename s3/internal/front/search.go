@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/secrets"
 )
 
 // A part is stored only once the search for secrets has cleared it, and the search goes through an upload from part 1 on. Until then
@@ -22,6 +24,7 @@ import (
 //
 // When a part is replaced with other bytes, those after it are *doubted*: they may be replaced too, and a search through a mix of two tars
 // would lose its place and clear anything. It stops at a doubted part until that is sent again, the Complete lists it, or room runs out.
+// A part is *suspect* if it would have some of a key, were others replaced or left out. It waits for the Complete, or until room runs out.
 // See journal/keeping-secrets-out.md.
 
 const (
@@ -29,6 +32,8 @@ const (
 	maxPartWait = 15 * time.Second
 	// maxBehindDoubted bytes of later parts show that a sender means to keep those that it has not replaced.
 	maxBehindDoubted = 1 << 30
+	// maxSuspect bytes of an upload keep their room when it runs out. If more did, a stranger's bytes could keep a block out.
+	maxSuspect = 1 << 30
 	// spoolsStoredAtOnce is how many parts one request stores together.
 	spoolsStoredAtOnce = 8
 )
@@ -36,6 +41,7 @@ const (
 // partSearch is how far the search of an upload has come. The upload's lock guards it.
 type partSearch struct {
 	search   *client.SecretSearch // has been given the parts from 1 to searched
+	scan     secrets.Scan         // likewise
 	searched int32
 	refusal  error // set for good once a secret is found
 
@@ -43,15 +49,17 @@ type partSearch struct {
 	changed  signal
 }
 
-// isCleared reports whether a part that the upload has may be stored.
-func (u *upload) isCleared(number int32) bool {
+// isCleared reports whether the search is done with a part that the upload has.
+func (u *upload) isCleared(number int32) bool { return u.search.IsClear() || number <= u.lastCleared() }
+
+func (u *upload) lastCleared() int32 {
 	last := u.searched
-	for undecided := int64(u.search.Undecided()); undecided > 0; last-- {
+	for undecided := int64(max(u.search.Undecided(), u.scan.Undecided())); undecided > 0; last-- {
 		if p := u.parts[last]; p != nil {
 			undecided -= p.size
 		}
 	}
-	return number <= last || u.search.IsClear()
+	return last
 }
 
 // takePart receives a part, and returns once it is stored or must wait for others.
@@ -155,13 +163,31 @@ func (f *front) setPart(from caller, u *upload, number int32, p *part) error {
 // searchOn searches the parts that come next. The caller holds the lock.
 func (f *front) searchOn(u *upload) error {
 	for p := u.parts[u.searched+1]; p != nil && !p.isDoubted && !u.search.IsClear(); p = u.parts[u.searched+1] {
-		if err := f.searchPart(u.search, p, u.searched == 0); err != nil {
+		if err := cmp.Or(u.markSuspects(p), f.searchPart(u.search, p, u.searched == 0)); err != nil {
 			f.restartSearch(u)
 			return f.failSearch(u, err)
 		}
 		u.searched++
 	}
 	return nil
+}
+
+// markSuspects scans the part that is to be searched next. The caller holds the lock.
+func (u *upload) markSuspects(next *part) error {
+	next.mu.Lock()
+	defer next.mu.Unlock()
+	if next.isStored.Load() {
+		u.scan = secrets.Scan{}
+		return nil
+	}
+	first := u.lastCleared() + 1
+	found, err := u.scan.Next(u.key, io.NewSectionReader(next.spool, 0, next.size))
+	for number := first; found && number <= u.searched+1; number++ {
+		if p := u.parts[number]; p != nil {
+			p.isSuspect = true
+		}
+	}
+	return err
 }
 
 // searchOverGaps is [front.searchOn] for a sender that leaves numbers out. A tar's search would lose its place, so that one stops at the first.
@@ -190,12 +216,12 @@ func (f *front) searchUpTo(u *upload, number int32) (err error) {
 }
 
 // makeRoom stores those of an upload's parts that it can: their store may have failed, or they may lie behind doubted parts that are to
-// stay, or behind numbers that will never come.
+// stay, or behind numbers that will never come, or too many may be suspect.
 func (f *front) makeRoom(u *upload) (err error) {
 	u.update(func() {
-		if u.checkOpen() == nil && u.spoolRoomUsed() >= maxBehindDoubted {
+		if all, suspect := u.spoolRoomUsed(); u.checkOpen() == nil && all >= maxBehindDoubted {
 			for _, p := range u.parts {
-				p.isDoubted = false
+				p.isDoubted, p.isSuspect = false, p.isSuspect && suspect <= maxSuspect
 			}
 			err = f.searchOverGaps(u)
 		}
@@ -207,16 +233,20 @@ func (f *front) makeRoom(u *upload) (err error) {
 }
 
 // spoolRoomUsed returns the upload's share of [spoolRoom]. The caller holds the lock.
-func (u *upload) spoolRoomUsed() (bytes int64) {
+func (u *upload) spoolRoomUsed() (all, suspect int64) {
 	for _, p := range u.spooled {
-		if !p.isHeld {
-			bytes += max(p.size, leastSpooled)
+		if size := max(p.size, leastSpooled); !p.isHeld {
+			if all += size; p.isSuspect {
+				suspect += size
+			}
 		}
 	}
-	return bytes
+	return all, suspect
 }
 
-func (f *front) restartSearch(u *upload) { u.search, u.searched = f.client.NewSecretSearch(u.key), 0 }
+func (f *front) restartSearch(u *upload) {
+	u.search, u.scan, u.searched = f.client.NewSecretSearch(u.key), secrets.Scan{}, 0
+}
 
 // failSearch refuses all of an upload if err is a secret. The caller holds its lock.
 func (f *front) failSearch(u *upload, err error) error {
@@ -291,12 +321,12 @@ func (u *upload) awaitEarlierParts(number int32, p *part) error {
 	return u.refusal
 }
 
-// storeCleared stores the parts that are cleared, are not held, and that no other request is seeing to.
+// storeCleared stores the parts that are cleared, are neither held nor suspect, and that no other request is seeing to.
 func (f *front) storeCleared(u *upload) error {
 	var parts []*part
 	u.mu.Lock()
 	for number, p := range u.spooled {
-		if !p.isHeld && !p.isTended && u.isCleared(number) {
+		if !p.isHeld && !p.isSuspect && !p.isTended && u.isCleared(number) {
 			parts, p.isTended = append(parts, p), true
 		}
 	}

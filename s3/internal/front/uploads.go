@@ -12,6 +12,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/secrets"
 )
 
 const (
@@ -83,7 +84,7 @@ func (u *upload) dropParts() {
 	for _, p := range u.spooled {
 		p.discard()
 	}
-	u.parts, u.spooled, u.search = nil, nil, nil
+	u.parts, u.spooled, u.search, u.scan = nil, nil, nil, secrets.Scan{}
 	u.listed.Store(0)
 	u.changed.fire()
 }
