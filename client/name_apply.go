@@ -53,6 +53,9 @@ type Change struct {
 	// Describe, unless it is nil, returns the attributes to write in place of the object's. It is
 	// called as If is, but before it, and is also given what the key From has, or nil.
 	Describe func(source, current *Object) (Attributes, error)
+	// Decided, unless it is nil, is given the content that the key is to get, which may be its own permanent one. It is
+	// called as If is, but after it. If the change is acknowledged, the last call had what was written.
+	Decided func(Content)
 }
 
 // IfAbsent is the condition that the key does not exist.

@@ -30,6 +30,9 @@ func (o overlay) decide(ctx context.Context, changes []Change) (map[string]names
 		if err := o.resolve(ctx, &c); err != nil {
 			return nil, err
 		}
+		if c.Decided != nil {
+			c.Decided(c.Content)
+		}
 		changes[i].Content.compared = c.Content.compared
 		o.changes[c.Key], edits[c.Key] = &c, names.Edit{Row: c.row(), Pieces: c.Content.pieces.Slice(), LatestS: c.latestDateS()}
 	}

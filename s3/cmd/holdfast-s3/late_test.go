@@ -56,12 +56,18 @@ func TestAPutThatStaysPermanentNamesNoEnd(t *testing.T) {
 	f, keeping, data := startFront(t, s.Config), startFront(t, s.Config, "--keep", "b=7d"), random(100<<10)
 	f.want(t, 200, "PUT /b", "")
 	f.want(t, 200, "PUT /b/a", data)
-	var broken error
-	if end := keeping.want(t, 200, "PUT /b/a", data).header.Get("x-amz-expiration"); end != "" {
-		broken = errors.New("the answer has " + end)
+	for _, c := range []struct {
+		request, body, header string
+		ends                  bool
+	}{
+		{"PUT /b/a", data, "Accept: */*", false},
+		{"PUT /b/twin", data, "Accept: */*", true},
+		{"PUT /b/a", "", "X-Amz-Copy-Source: b/twin", false},
+		{"PUT /b/copy", "", "X-Amz-Copy-Source: b/twin", true},
+		{"HEAD /b/a", "", "Accept: */*", false},
+	} {
+		if end := keeping.want(t, 200, c.request, c.body, c.header).header.Get("x-amz-expiration"); (end != "") != c.ends {
+			t.Errorf("%s with %s has the end %q", c.request, c.header, end)
+		}
 	}
-	if end := keeping.want(t, 200, "HEAD /b/a", "").header.Get("x-amz-expiration"); end != "" {
-		t.Fatalf("the object has gained a term: %s", end)
-	}
-	knownbug.Shows(t, "B5154", broken)
 }

@@ -31,7 +31,9 @@ func (h *headers) standard() map[string]**string {
 func (h headers) attributes() client.Attributes {
 	meta := map[string]string{}
 	for key, value := range h.user {
-		meta[strings.Clone(key)] = strings.Clone(value)
+		if key != md5Key || !strings.HasPrefix(value, noMD5) { // A copy in parts repeats what a HEAD of its source said.
+			meta[strings.Clone(key)] = strings.Clone(value)
+		}
 	}
 	for key, field := range h.standard() {
 		if value := aws.ToString(*field); value != "" {

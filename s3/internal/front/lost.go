@@ -2,8 +2,11 @@ package front
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,27 +16,77 @@ import (
 
 // rclone deletes the file that it is to move, and sends nothing, if HEAD shows an object with that file's date or MD5. An error there
 // does not stop it. So an object that must not stand for the file is shown without either.
+//
+// Under --checksum it goes by the MD5 in a listing. If the ETag there is none, it looks in a HEAD for the metadata md5chksum, and
+// failing that takes the size for proof. So such a HEAD has an md5chksum that matches nothing. A GET has none, and rclone checks
+// a download against what its GET said.
+
+// md5Key is the metadata in which rclone keeps the MD5 of an upload in parts, in base64.
+const md5Key = "md5chksum"
+
+// noMD5 begins every value of [md5Key] that the front makes up. It has 72 bits, so no file's MD5 begins so.
+const noMD5 = "holdfastNone"
+
+// madeUpMD5 differs each time, or one object that is shown with it would pass for a copy of another.
+func madeUpMD5() string { return noMD5 + rand.Text()[:9] + "A==" }
 
 // unmatchable returns an object with the ETag of an upload in parts, and none of the metadata by which tools know their own files.
 func unmatchable(o client.Object) client.Object {
-	o.Parts, o.Meta = max(o.Parts, 1), maps.Clone(o.Meta)
-	delete(o.Meta, "mtime")
-	delete(o.Meta, "md5chksum")
+	meta := map[string]string{}
+	maps.Copy(meta, o.Meta)
+	delete(meta, "mtime")
+	delete(meta, md5Key)
+	o.Parts, o.Meta = max(o.Parts, 1), meta
 	return o
 }
 
-// asShown returns an object as this front describes it. In a bucket with no term, a temporary one must not pass for a file that is stored for good.
+// withoutMD5 returns the ETag that [unmatchable] gives an object.
+func withoutMD5(etag string) string {
+	if strings.Contains(etag, "-") {
+		return etag
+	}
+	return etag + "-1"
+}
+
+// endsUnexpectedly reports whether an object is temporary in a bucket with no term, where it must not pass for a file that is stored for good.
+func (f *front) endsUnexpectedly(bucket string, o client.Object) bool {
+	return o.Content.IsTemporary() && !f.terms[bucket].IsTemporary()
+}
+
+// asShown returns an object as this front describes it to any reader.
 func (f *front) asShown(bucket string, o client.Object) client.Object {
-	if o.Content.IsTemporary() && !f.terms[bucket].IsTemporary() {
+	if f.endsUnexpectedly(bucket, o) {
 		return unmatchable(o)
 	}
 	return o
 }
 
-// isWritersHead reports whether a request may be that of a tool which is deciding whether to send a file.
-func isWritersHead(request context.Context) bool {
-	r := httpOf(request)
-	return r.IsHead() && len(r.Request.Header.Peek("Authorization")) > 0
+// isSigned reports whether a request may be that of a tool which is deciding whether to send a file.
+func isSigned(request context.Context) bool {
+	return len(httpOf(request).Request.Header.Peek("Authorization")) > 0
+}
+
+// asShownToWriter is [front.asShown] for a signed HEAD.
+func (f *front) asShownToWriter(bucket string, o client.Object) client.Object {
+	if f.endsUnexpectedly(bucket, o) || f.seemsLost(o.Content) {
+		o = unmatchable(o)
+		o.Meta[md5Key] = madeUpMD5()
+	}
+	return o
+}
+
+// markLost takes the MD5 from the rows of a page that may be lost, so that rclone sends a HEAD for them.
+func (f *front) markLost(p page) error {
+	files := slices.Collect(maps.Keys(p.rowsIn))
+	mayBeLost, err := f.client.MayBeLost(f.life, files)
+	for i, may := range mayBeLost {
+		for _, row := range p.rowsIn[files[i]] {
+			if etag := strings.Trim(*p.objects[row].ETag, `"`); may {
+				p.objects[row].ETag = quoted(withoutMD5(etag))
+			}
+		}
+	}
+	return f.s3Error(err)
 }
 
 // lossSearch is how long a HEAD looks for a lost piece. While a keeper is silent, the report on each takes a second.

@@ -26,6 +26,17 @@ func (f *front) writing(request context.Context, bucket string, o client.Object)
 	return change
 }
 
+// applyAndTellEnd goes by what the key was given. If it had the same bytes for good, they stay so.
+func (f *front) applyAndTellEnd(request context.Context, bucket string, change client.Change) error {
+	var written client.Content
+	change.Decided = func(content client.Content) { written = content }
+	err := f.apply(request, bucket, change)
+	if err == nil {
+		tellEnd(request, written)
+	}
+	return err
+}
+
 func (f *front) PutObject(request context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, _ error) {
 	if _, err := f.existing(*in.Bucket); err != nil { // before the body takes any quota
 		return out, err
@@ -41,10 +52,9 @@ func (f *front) PutObject(request context.Context, in s3response.PutObjectInput)
 	h := headers{in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata}
 	o := client.Object{Key: *in.Key, Content: body.content, Attributes: h.attributes()}
 	o.Checksum, o.Modified = body.checksum.String(), firstAttemptOf(request)
-	if err := f.apply(request, *in.Bucket, f.writing(request, *in.Bucket, o)); err != nil {
+	if err := f.applyAndTellEnd(request, *in.Bucket, f.writing(request, *in.Bucket, o)); err != nil {
 		return out, err
 	}
-	tellEnd(request, o.Content)
 	out.ETag, out.ChecksumType = *quoted(o.Content.ETag()), body.checksum.kind()
 	body.checksum.addTo(&out)
 	return out, nil
@@ -86,7 +96,6 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 	if within {
 		change.From = first.Key
 	}
-	copied := first.Content
 	change.Describe = func(source, _ *client.Object) (a client.Attributes, _ error) {
 		if !within {
 			source = &first
@@ -106,13 +115,12 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 		} else { // A copy that seemed older than its source would be made again at each sync.
 			a.Modified = a.Modified.Add(time.Nanosecond)
 		}
-		result.ETag, result.LastModified, copied = quoted(a.ETag()), modified(a), source.Content
+		result.ETag, result.LastModified = quoted(a.ETag()), modified(a)
 		return a, nil
 	}
-	if err := f.apply(request, *in.Bucket, change); err != nil {
+	if err := f.applyAndTellEnd(request, *in.Bucket, change); err != nil {
 		return out, err
 	}
-	tellEnd(request, copied)
 	return s3response.CopyObjectOutput{CopyObjectResult: result}, nil
 }
 
