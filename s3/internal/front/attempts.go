@@ -28,13 +28,14 @@ var laterAttempt = regexp.MustCompile(`\battempt=([2-9]|[1-9][0-9])`)
 
 // attempts remembers when writes were first tried. A retry is signed anew, but has the bytes that its sender read then.
 type attempts struct {
+	keys     Credentials
 	first    *lru.Cache[[sha256.Size]byte, time.Time] // by their IDs
 	unmarked unanswered                               // those with no ID, by their keys and bytes
 }
 
-func newAttempts(unmarked unanswered) *attempts {
+func newAttempts(keys Credentials, unmarked unanswered) *attempts {
 	first, _ := lru.New[[sha256.Size]byte, time.Time](1 << 16) // 12 MiB. It fails only for no room.
-	return &attempts{first, unmarked}
+	return &attempts{keys, first, unmarked}
 }
 
 type firstAttemptKey struct{}
@@ -42,7 +43,7 @@ type firstAttemptKey struct{}
 // note must see a request before anything can refuse it.
 func (a *attempts) note(c fiber.Ctx) error {
 	r := c.RequestCtx()
-	if put, ok := unmarkedPut(r); ok {
+	if put, ok := unmarkedPut(r); ok && a.keys.haveSigned(c) { // Or a stranger could fill the table.
 		return a.noteUnmarked(c, put)
 	} else if r.IsPut() || r.IsPost() {
 		r.SetUserValue(firstAttemptKey{}, a.startOf(r))
