@@ -38,7 +38,7 @@ Each part is a stored file of its own, and they come in any order.
 
 Our first version searched again from part 1 when a part was replaced. A sender that replaced a whole tar then had the search run through a mix of two, lose its place and clear the rest: the test found the key on the hosts. Parts after a replaced one are now doubted until they are sent again.
 
-A Complete may leave out a part by which later ones were searched. It is searched again and refused, but those bytes may have left. The only cure is to store nothing before the Complete, which takes a disk as large as the snapshot.
+A Complete may leave out a part by which later ones were searched. It is searched again and refused, but those bytes may have left. [B5153](bugs/b5153-a-key-leaves-if-a-complete-omits-a-part.md) has what is done about that.
 Uploads that each hold a part of several GiB can fill the 16 GiB between them. They get 503 until one is aborted.
 
 P189 was "Multipart uploads work, with UploadPartCopy and Abort: up to 10,000 parts of up to 5 GiB, in any order." It gains: "**Scope:** at most 6 GiB of parts may be ahead of the search for secrets; more get 503."

@@ -1,17 +1,16 @@
-# B5154: the answer to an S3 PUT can give an expiry date for an object that stays for good
+# B5154: the answer to an S3 PUT could give an expiry date for an object that stays for good
 
-Status: open. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 The model that fixed [B5021](b5021-a-permanent-path-gained-a-term.md) reported it. A key has some bytes for good, and a front with `--keep` is sent the same bytes for it. The object rightly stays permanent, but the answer has `x-amz-expiration`.
 
 ## Cause
-`PutObject` takes the header from the content that it uploaded. `Client.keepPermanent` puts the key's own pieces in its place at the commit, and `Name.Apply` does not say so.
+`PutObject` took the header from the content that it uploaded. `Client.keepPermanent` put the key's own pieces in its place at the commit, and `Name.Apply` did not say so.
 
-A fix needs the committed row from the client. To read the key again could give another writer's object. None has been tried.
+## Fix
+`Change.Decided` is told the content that the key gets, each time that the write is decided. PUT and copy, which had the same mistake, both take the header from that. It costs no call.
+To read the key again could have given another writer's object.
 
 ## Tests
-Expected failure: `TestAPutThatStaysPermanentNamesNoEnd` in `s3/cmd/holdfast-s3`.
-
-## Known issue
-Nothing ends early. HEAD and GET are right, and have no such header.
+`TestAPutThatStaysPermanentNamesNoEnd` in `s3/cmd/holdfast-s3`.

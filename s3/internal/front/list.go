@@ -30,7 +30,7 @@ func xmlBytes(key string) int { return 400 + 5*len(key) }
 
 type page struct {
 	objects   []s3response.Object
-	rowsIn    map[client.Stored][]int // the objects that are listed with an MD5, by the files that they are stored in
+	rowsIn    map[client.Stored][]int // the objects that [front.markLost] is to ask about, by the files that they are stored in
 	prefixes  []types.CommonPrefix
 	count     int32
 	bytes     int
@@ -45,13 +45,14 @@ type page struct {
 func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32, hasTokens bool) (page, error) {
 	p, err := f.readPage(request, bucket, options, limit, hasTokens)
 	if err == nil && isSigned(request) {
-		err = f.markLost(p)
+		err = f.markLost(request, p)
 	}
 	return p, err
 }
 
 func (f *front) readPage(request context.Context, bucket string, options client.ListOptions, limit int32, hasTokens bool) (page, error) {
 	began, p := time.Now(), page{rowsIn: map[client.Stored][]int{}}
+	inPlace := writesInPlace(request)
 	snapshot, err := f.latest(bucket)
 	if err != nil || limit == 0 {
 		return page{}, err
@@ -79,7 +80,7 @@ func (f *front) readPage(request context.Context, bucket string, options client.
 		default: // A pointer into o would keep all of its pieces until the page is sent.
 			o = f.asShown(bucket, o)
 			for _, piece := range o.Content.Pieces() {
-				if p.pieces++; o.Parts == 0 {
+				if p.pieces++; o.Parts == 0 || inPlace {
 					p.rowsIn[piece.In] = append(p.rowsIn[piece.In], len(p.objects))
 				}
 			}

@@ -4,11 +4,15 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
+	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/client"
@@ -66,60 +70,91 @@ func isSigned(request context.Context) bool {
 	return len(httpOf(request).Request.Header.Peek("Authorization")) > 0
 }
 
+// inPlaceRclone matches the User-Agent of rclone before 1.63, which downloads over the local file and deletes that if it fails. If it
+// took a lost object for its file it would delete the file in a move, and if it did not, in a restore. So it gets neither answer.
+var inPlaceRclone = regexp.MustCompile(`^rclone/($|v1\.([0-5]?\d|6[0-2])\b)`)
+
+// writesInPlace goes by more than the version, which Debian's builds leave out. Since 1.68 rclone gives each request an ID.
+func writesInPlace(request context.Context) bool {
+	h := &httpOf(request).Request.Header
+	return inPlaceRclone.Match(h.UserAgent()) && len(h.Peek(invocationHeader)) == 0
+}
+
+func lostKeyError(key string) error {
+	return s3err.APIError{Code: "ObjectLost", HTTPStatusCode: http.StatusConflict, Description: fmt.Sprintf(
+		"the network has lost %.200q, and this rclone could destroy your copy of it: use rclone 1.63 or later, or store it again with --no-check-dest", key)}
+}
+
 // asShownToWriter is [front.asShown] for a signed HEAD.
-func (f *front) asShownToWriter(bucket string, o client.Object) client.Object {
-	if f.endsUnexpectedly(bucket, o) || f.seemsLost(o.Content) {
+func (f *front) asShownToWriter(request context.Context, bucket string, o client.Object) (client.Object, error) {
+	_, isLost := f.lostInTime(filesOf(o.Content))
+	if isLost && writesInPlace(request) {
+		return o, lostKeyError(o.Key)
+	} else if isLost || f.endsUnexpectedly(bucket, o) {
 		o = unmatchable(o)
 		o.Meta[md5Key] = madeUpMD5()
 	}
-	return o
+	return o, nil
 }
 
 // markLost takes the MD5 from the rows of a page that may be lost, so that rclone sends a HEAD for them.
-func (f *front) markLost(p page) error {
+func (f *front) markLost(request context.Context, p page) error {
 	files := slices.Collect(maps.Keys(p.rowsIn))
 	mayBeLost, err := f.client.MayBeLost(f.life, files)
+	var doubted []client.Stored
 	for i, may := range mayBeLost {
-		for _, row := range p.rowsIn[files[i]] {
-			if etag := strings.Trim(*p.objects[row].ETag, `"`); may {
-				p.objects[row].ETag = quoted(withoutMD5(etag))
+		if may {
+			doubted = append(doubted, files[i])
+			for _, row := range p.rowsIn[files[i]] {
+				p.objects[row].ETag = quoted(withoutMD5(strings.Trim(*p.objects[row].ETag, `"`)))
 			}
+		}
+	}
+	if writesInPlace(request) {
+		if file, found := f.lostInTime(doubted); found {
+			return lostKeyError(*p.objects[p.rowsIn[file][0]].Key)
 		}
 	}
 	return f.s3Error(err)
 }
 
+func filesOf(content client.Content) (files []client.Stored) {
+	for _, piece := range content.Pieces() {
+		files = append(files, piece.In)
+	}
+	return files
+}
+
 // lossSearch is how long a HEAD looks for a lost piece. While a keeper is silent, the report on each takes a second.
 const lossSearch = 3 * time.Second
 
-// seemsLost reports whether some of a content is found to be lost within [lossSearch].
-func (f *front) seemsLost(content client.Content) bool {
+// lostInTime is [front.lostFile] within [lossSearch].
+func (f *front) lostInTime(files []client.Stored) (_ client.Stored, found bool) {
 	ctx, cancel := context.WithTimeout(f.life, lossSearch)
 	defer cancel()
-	_, found := f.lostPiece(ctx, content)
-	return found
+	return f.lostFile(ctx, files)
 }
 
-type lostError struct{ cid client.ContentID }
+type lostError struct{ file client.Stored }
 
-func (e lostError) Error() string { return e.cid.String() + " is lost" }
+func (e lostError) Error() string { return e.file.CID.String() + " is lost" }
 
-// lostPiece returns a stored file of a content that the keepers know is lost. It finds none if they do not answer.
-func (f *front) lostPiece(ctx context.Context, content client.Content) (_ client.ContentID, found bool) {
+// lostFile returns one of some files that the keepers know is lost. It finds none if they do not answer.
+func (f *front) lostFile(ctx context.Context, files []client.Stored) (_ client.Stored, found bool) {
 	checks, ctx := errgroup.WithContext(client.WithoutRetries(ctx))
 	checks.SetLimit(32)
-	for _, piece := range content.Pieces() {
+	for _, file := range files {
 		if ctx.Err() != nil {
 			break
 		}
 		checks.Go(func() error {
-			report, err := f.client.QuickStat(ctx, piece.In.CID)
-			if err == nil && report.State == "lost" && (report.Root == piece.In.Root || len(report.Roots) <= 1) || errors.Is(err, client.ErrCatalogLost) {
-				return lostError{piece.In.CID}
+			report, err := f.client.QuickStat(ctx, file.CID)
+			if err == nil && report.State == "lost" && (report.Root == file.Root || len(report.Roots) <= 1) || errors.Is(err, client.ErrCatalogLost) {
+				return lostError{file}
 			}
 			return err
 		})
 	}
 	lost, found := errors.AsType[lostError](checks.Wait())
-	return lost.cid, found
+	return lost.file, found
 }

@@ -38,7 +38,9 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 		return nil, o.Content, 0, err
 	}
 	if o = f.asShown(*in.Bucket, o); httpOf(request).IsHead() && isSigned(request) {
-		o = f.asShownToWriter(*in.Bucket, o)
+		if o, err = f.asShownToWriter(request, *in.Bucket, o); err != nil {
+			return nil, o.Content, 0, err
+		}
 	}
 	h := headersOf(o)
 	out := &s3.GetObjectOutput{
