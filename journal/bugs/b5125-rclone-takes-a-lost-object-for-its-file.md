@@ -17,7 +17,7 @@ rclone then goes by the MD5 in a listing. So a signed listing asks the keepers w
 rclone sends a HEAD for each, which decides as before, and has B5121's made-up MD5 if the object is lost. `If-Match` takes either ETag.
 The keeper answers from memory. Rows that have no MD5 anyway are not asked about. The list of a file in parts is read once and kept, and a row whose list is not read within 5 s is left to the HEAD.
 
-COST
+A signed page of 1,000 stored files took 19 ms where it had taken 10: medians of 60 each, in turn, on loopback and two busy cores. It has one more round trip for each 512 files. An unsigned page costs nothing more.
 A signed listing fails if no keeper answers that call, so keepers must be upgraded before fronts.
 
 rclone before 1.63 gets an error instead, whatever its flags: see [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md).

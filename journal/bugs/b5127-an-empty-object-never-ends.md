@@ -10,6 +10,7 @@ A term belongs to a row's stored pieces, and an empty object has none. So its ro
 
 ## Fix
 None has been tried. The row would need a field for its term, and a stored file whose end stands for its own.
+An extent of no bytes would be the least change, but earlier releases refuse a listing that has one, and every reader of pieces assumes that there is none.
 
 ## Tests
 `TestAnswersThatToolsActOn` in `s3/cmd/holdfast-s3` has an expected failure.

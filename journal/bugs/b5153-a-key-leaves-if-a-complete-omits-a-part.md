@@ -28,7 +28,7 @@ Each part is read once more. The scan takes 5.6 GB/s of random bytes on one core
 - Once the front's room runs out, an upload with over 1 GiB of suspect parts has them stored.
 
 ## Tests
-`TestNoKeyLeavesInATarWhoseCompleteOmitsAPart` in `s3/cmd/holdfast-s3`, whose last case is an expected failure, and `TestAScanWithholdsAllOfAKeyAtAnyOffset` in `internal/secrets`.
+`TestNoKeyLeavesInATarWhoseCompleteOmitsAPart` in `s3/cmd/holdfast-s3`, whose last case is an expected failure, and `TestAScanWithholdsAllOfAKeyAtAnyOffset` in `internal/secrets`. `TestSuspectPartsKeepTheirRoomUpToABound` in `s3/internal/front` has the bound.
 `TestNoByteOfAKeyReachesAHost` wanted a part that begins as a PEM key to be stored before the Complete. It now wants that part kept and then accepted, and the next one stored at once.
 
 ## Known issue
