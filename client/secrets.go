@@ -24,6 +24,9 @@ func WithoutSearch() PutOption { return func(o *putOptions) { o.Searched = true 
 // of its bytes is undecided. Pass its errors through [Refusal].
 type SecretSearch = secrets.Search
 
+// SecretScan finds the pieces that a [SecretSearch] might refuse if others were replaced or left out. Store those last.
+type SecretScan = secrets.Scan
+
 // SecretWindow is the most bytes of a [SecretSearch] that are undecided. So many of a file's first bytes show its kind, unless it is a tar.
 const SecretWindow = secrets.Window
 

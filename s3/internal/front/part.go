@@ -23,7 +23,7 @@ type part struct {
 	// Its upload's lock guards these.
 	isTended  bool // by a request that will store it if it is cleared
 	isDoubted bool // an earlier part has been replaced since it came
-	isSuspect bool // see [secrets.Scan]
+	isSuspect bool // see [client.SecretScan]
 	// A search that is begun again need not read a stored part back from the hosts if these are enough.
 	seams   []byte               // its first and last [client.SecretSeam] bytes
 	asFirst *client.SecretSearch // that has been given only this part, if that shows that the upload is no tar

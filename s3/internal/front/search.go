@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/secrets"
 )
 
 // A part is stored only once the search for secrets has cleared it, and the search goes through an upload from part 1 on. Until then
@@ -41,7 +40,7 @@ const (
 // partSearch is how far the search of an upload has come. The upload's lock guards it.
 type partSearch struct {
 	search   *client.SecretSearch // has been given the parts from 1 to searched
-	scan     secrets.Scan         // likewise
+	scan     client.SecretScan    // likewise
 	searched int32
 	refusal  error // set for good once a secret is found
 
@@ -177,7 +176,7 @@ func (u *upload) markSuspects(next *part) error {
 	next.mu.Lock()
 	defer next.mu.Unlock()
 	if next.isStored.Load() {
-		u.scan = secrets.Scan{}
+		u.scan = client.SecretScan{}
 		return nil
 	}
 	first := u.lastCleared() + 1
@@ -245,7 +244,7 @@ func (u *upload) spoolRoomUsed() (all, suspect int64) {
 }
 
 func (f *front) restartSearch(u *upload) {
-	u.search, u.scan, u.searched = f.client.NewSecretSearch(u.key), secrets.Scan{}, 0
+	u.search, u.scan, u.searched = f.client.NewSecretSearch(u.key), client.SecretScan{}, 0
 }
 
 // failSearch refuses all of an upload if err is a secret. The caller holds its lock.

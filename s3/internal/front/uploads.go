@@ -12,7 +12,6 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/secrets"
 )
 
 const (
@@ -84,7 +83,7 @@ func (u *upload) dropParts() {
 	for _, p := range u.spooled {
 		p.discard()
 	}
-	u.parts, u.spooled, u.search, u.scan = nil, nil, nil, secrets.Scan{}
+	u.parts, u.spooled, u.search, u.scan = nil, nil, nil, client.SecretScan{}
 	u.listed.Store(0)
 	u.changed.fire()
 }
