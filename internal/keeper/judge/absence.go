@@ -37,6 +37,9 @@ func (h *Host) AbsenceToSave(spell Spell, now, setBy time.Duration) Absence {
 
 // AbsenceUnsaved reports whether the host's absence is far enough from a saved one to be worth a write.
 func (h *Host) AbsenceUnsaved(now Time, spell Spell, saved Absence, gone bool) bool {
-	outdated := !gone && (spell.Unsaved(saved.Spell) || saved.Silence > 0 && h.ConfirmedSilence() == 0)
+	silence := h.ConfirmedSilence()
+	// Keepers that each leave too soon to save a downtime must renew the silence, or it grows stale and the grace begins again.
+	grown := h.pingFailed && silence-saved.Silence > h.saveStep(now)
+	outdated := !gone && (spell.Unsaved(saved.Spell) || saved.Silence > 0 && silence == 0 || grown)
 	return outdated || h.downtimeUnsaved(now, saved.Downtime) || h.doubtUnsaved(now, saved.Doubt)
 }
