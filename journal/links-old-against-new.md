@@ -33,4 +33,4 @@ The operator sent 1.05 bytes for each byte of file, where it had sent 3.9 to 4.0
 | stores that were acknowledged | 1.00, 0.73, 0.51 | 0.25, 0.40, 0.39 |
 | seconds for which the hypervisor kept cores waiting | 342, 404, 5 | 2,112, 7, 608 |
 
-No fetch failed, and no honest host lost a seat. Only the second new run counts: see [B3371](bugs/b3371-fetches-were-slow-in-two-storms.md). The goal of 0.72 is missed, as [uploads are nearly full](stand-ins-by-queue.md) while they run.
+No fetch failed, and no honest host lost a seat. Only the second new run counts: see [B3170](bugs/b3170-the-forecast-ignores-processors.md). The goal of 0.72 is missed, as [uploads are nearly full](stand-ins-by-queue.md) while they run.

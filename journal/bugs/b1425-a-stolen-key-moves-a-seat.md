@@ -9,6 +9,10 @@ Found by the simulator. Seed 12073358 at 779d6422 broke `not-robbed`, as one of 
 From the trace: a thief, whose key was still in the set, had a host open a shelf under a label with a later mark, and copy another host's slots to it. Two minutes later the only keeper restarted.
 It took that shelf for a move that its catalog had missed, had it proved, and gave it the seat. The old holder kept its shelf, and no slot was lost.
 
+Seed 283 was checked again by a second model, which logged what the keeper weighed. The label that won had the thief's marks: the holder's revision plus 2^20, and order 100.
+Both keepers had just restarted, with nothing lost, and the holder was sound. The seat moved before any keeper had logged that the catalog had gone back: the revision was past the end of its generation, so `Forgot` held of it in the scan that follows a restart.
+With `thief-orders` taken out, the plan passed under four schedules of four.
+
 ## Why it is no limit
 It was called one, since the label cannot be told from one that a true keeper signed before the catalog went back in time. A second model found that this holds only if the catalog may have gone back.
 Here the keeper had only restarted, and no [witness](../witnesses-of-each-write.md) knew of a lost write. And even a true label need not displace a holder that still proves its whole shelf.

@@ -1,6 +1,6 @@
 # B1426: with many hosts damaged or slow at once, a read can hang and a slow host can lose a shelf
 
-Status: partly fixed. Effect: requests. Not reproduced.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Seen in one run on real processes. About n−k of a file's slots were overwritten, and a tenth of the hosts were slow and lossy. Four reads through the gateway gave neither bytes nor an error in a third of the deadline, and a slow, sound host lost a shelf (P2, P3, P8).
@@ -60,7 +60,8 @@ Copies of one root that outlast a turn go on as one location. The cost: a read w
 | two of 8 MiB with 16 lost: all bytes | 64 and 80 s | 67 and 72 s |
 
 The tests are `TestCopiesOnSlowHostsAreReadTogetherAndNotByTurns` and `TestOtherReadsDoNotProlongOneWhoseHostsHaveAnswered`, in `internal/client/locate`.
-The last row remains: such a read needs a slow host, and gets a small share of its link. So does a read that begins once that link is full. No Go test shows that, or the lost shelf.
+The last row remains: such a read needs a slow host, and gets a small share of its link. So does a read that begins once that link is full.
+`TestAReadGetsHalfOfASlowHostsLinkWhileRepairsNeedItToo` in `internal/keeper/tests/reads` is expected to fail. Beside six rebuilds, a read that the link could carry in 63 s takes three to six minutes. No Go test shows the lost shelf.
 
 ## Known issue
 When about n−k of a file's slots are damaged and other holders are slow, a read that needs one of those, and shares its link with the repair, can take minutes. Give it a `--timeout`, and try again once repair has caught up.

@@ -1,6 +1,6 @@
 # B3972: a lost catalog forgets that a host is mostly down, so its slots are repaired late
 
-Status: open. Effect: repair. Not reproduced.
+Status: open. Effect: repair.
 
 ## How it showed
 Two seeds of the simulator broke `repaired` (P4). The files stayed readable.
@@ -12,6 +12,9 @@ From the traces. A host's downtime is kept only in the catalog, and takes about 
 
 ## What was tried
 On fake time, with no other fault, a mostly-down host was replaced within 15 minutes. With the catalog lost after ten, that took up to 30, which is just within the deadline.
+
+## Tests
+`TestAMostlyDownHostIsReplacedInTimeThoughTheCatalogIsLost` in `internal/keeper/tests/repair` is expected to fail. Its host answers for 25 s in every five minutes, and was looked at once in each. It had lost its seat after 20 minutes with no other fault, 35 with one lost catalog, and 44 with two, which the test has.
 
 ## Known issue
 After a lost or restored catalog, the slots of a host that answers only now and then can be repaired late. It can be read from whenever it is up.
