@@ -11,5 +11,8 @@ The swarm started with no delay. A host remembers its shortest round trip to a k
 ## Fix
 `drill links` now delays the network before any host starts. With a round trip of 180 ms a store then had the expected rate.
 
+## Tests
+None. The fault is in the order in which those drills set up a network namespace, which fake time does not have. It can be read in `peak.Run` and in `capLinks` of `drill/crowd`.
+
 ## Known issue
 `drill storm`, `peak` and `crowd` still add `--round-trip` to a swarm that is running. Above 160 ms their hosts may slow themselves down. At 60 ms a real queue of 50 ms is enough for that, and not 80.

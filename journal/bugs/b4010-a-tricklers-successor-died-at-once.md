@@ -21,5 +21,8 @@ A model traced it from the keeper's log.
 
 So finding the trickler took most of the deadline, and left too little for a second loss. Why the second stall came 22 s after the first was not traced. The judge takes both losses for one, as in [B2461](b2461-the-judge-takes-two-losses-for-one.md).
 
+## What was tried
+The simulator ran `--faults liar-trickle,region,host-mid-rebuild` on seeds 1 to 5 and 9400104, and all six passed. The first run needed two mass outages and a death in one second, and a seed does not fix the timing of real processes.
+
 ## Known issue
 If a host trickles while most others come and go, and the host that takes its shelf dies at once, the repair can end a little after the deadline. It needs no action.
