@@ -704,10 +704,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3042](b3042-a-seat-moves-after-two-short-outages.md) | after a lost catalog, a holder could be given holes that it did not have, and lose its seat for them | fixed |
 | [B3140](b3140-a-relayed-store-starts-slowly-on-a-slow-uplink.md) | on an uplink of 1 Mbit/s a relayed store loses about a minute at its start | **partly fixed** |
 | [B3141](b3141-relayed-stores-miss-their-promised-speed.md) | with Ethernet's packets a relayed store was slower than promised, and 1 Gbit/s gained nothing | **partly fixed** |
-| [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a large loss can be repaired late | **open** |
+| [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a large loss can be repaired late, and fetches can be slow meanwhile | **open** |
 | [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 sync can miss a file that is rewritten just as its upload begins | **limit** |
 | [B3251](b3251-calls-hung-behind-a-link-that-drops-large-packets.md) | behind a link that drops large packets, calls hung for over twelve minutes and then blamed hosts | fixed |
-| [B3260](b3260-an-unmarked-retry-was-dated-late.md) | with an old aws-cli, a sync can keep the old bytes of a file that is rewritten while its upload is retried | **partly fixed** |
+| [B3260](b3260-an-unmarked-retry-was-dated-late.md) | with an old aws-cli, a sync could keep the old bytes of a file that is rewritten while its upload is retried | fixed |
 | [B3261](b3261-names-of-refuses-a-granted-operators-name.md) | `--names-of` did not take the name of an operator that made its own key | fixed |
 | [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | if the keepers' clocks are put back while all are down, `stat` can say `held` of slots that have long had no proof | **partly fixed** |
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
@@ -715,7 +715,6 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | after a lost catalog, a host that lacks some slots can be replaced before it is told to rebuild them | **open** |
 | [B3340](b3340-a-file-from-a-closed-gap-replaced-another.md) | a restore put one file over another, and exited 0 | fixed |
 | [B3370](b3370-a-crowd-makes-two-copies-as-witnesses-return.md) | a crowd that stores one file just after the witnesses have returned makes two copies | fixed |
-| [B3371](b3371-fetches-were-slow-in-two-storms.md) | on machines that are short of processor, fetches can be slow while a large loss is repaired | **open** |
 | [B3372](b3372-a-host-makes-way-and-takes-no-seat.md) | a host can be told to hand over a stray to make way for a lost seat, and then not get that seat | fixed |
 | [B3390](b3390-a-starting-host-makes-its-folder-again.md) | a node whose disk went while it started made its folder again | fixed |
 | [B3391](b3391-two-fetches-begin-two-sweeps.md) | two fetches at one instant could each begin a sweep of all hosts | fixed |
@@ -743,7 +742,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3930](b3930-status-missed-a-host-that-is-too-old.md) | `status` once gave no warning of a running host that is too old | fixed |
 | [B3950](b3950-two-benchmarks-do-not-run.md) | `drill links --cases paused-keeper` and `minio.sh` fail | **open** |
 | [B3951](b3951-small-restores-on-loopback-are-slower.md) | on loopback, a restore of many small files can be slower than in release 0.1 | **open** |
-| [B3952](b3952-the-aged-model-moved-a-good-hosts-shelves.md) | in one modelled run of an old network, a sound host was replaced | **open** |
+| [B3952](b3952-the-aged-model-moved-a-good-hosts-shelves.md) | the model counted the shelves of a host that had left for good as moved wrongly | no bug |
 | [B3970](b3970-an-ended-group-got-files-and-no-seats.md) | a keeper with a failing index gave an ended group files and no seats | fixed |
 | [B3971](b3971-a-full-scan-leaves-too-little-of-the-deadline.md) | a loss just before a lost catalog is repaired late, if the free hosts lie or are slow | **open** |
 | [B3972](b3972-a-lost-catalog-forgets-a-hosts-downtime.md) | a lost catalog forgets that a host is mostly down, so its slots are repaired late | **open** |
@@ -804,11 +803,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5100](b5100-stores-took-the-reserve-in-an-outage.md) | stores took the room for repairs while only n hosts were heard | fixed |
 | [B5101](b5101-a-host-that-joined-stopped-all-stores.md) | one host that joined n half-full hosts stopped all their stores | fixed |
 | [B5120](b5120-a-move-onto-itself-deleted-the-object.md) | `aws s3 mv` onto the same folder deleted all of it | fixed |
-| [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) | `rclone move --checksum` into a bucket with no term can leave only a temporary copy | **partly fixed** |
+| [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) | `rclone move --size-only` into a bucket with no term can leave only a temporary copy | **partly fixed** |
 | [B5122](b5122-one-listing-took-a-front-past-its-memory.md) | one listing of large objects took a front past its memory | fixed |
 | [B5123](b5123-a-put-with-no-length-emptied-the-key.md) | a PUT with no length emptied the key | fixed |
 | [B5124](b5124-ended-files-raised-the-alert-for-unreadable-ones.md) | after a lost catalog, files that had ended raised the alert for unreadable ones | fixed |
-| [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move --checksum` deletes the last copy of an object that the network has lost | **partly fixed** |
+| [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move --size-only` deletes the last copy of an object that the network has lost | **partly fixed** |
 | [B5126](b5126-an-ended-object-came-back-with-a-later-copy.md) | an ended object came back when its bytes were stored under another key | fixed |
 | [B5127](b5127-an-empty-object-never-ends.md) | an empty object in a bucket with a term never ends | **open** |
 | [B5128](b5128-an-earlier-copy-ended-a-live-object-after-a-restore.md) | after a restore, an earlier copy's end made a live object absent | fixed |
@@ -817,8 +816,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5150](b5150-a-restore-into-a-folder-with-no-record.md) | `get --name` can mix two versions, with exit 0, in a folder that was moved or that an earlier release restored | **open** |
 | [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` can remove an unmounted disk's files from the name, in a container or if the disk is above the source | **open** |
 | [B5152](b5152-a-mirror-misses-a-hidden-mapping.md) | `put --mirror` misses writes through `mmap` by another user or container, and can store a state that never existed | **open** |
-| [B5153](b5153-a-key-leaves-if-a-complete-omits-a-part.md) | a private key in a large tar can be published through S3, if the upload is completed without one of its parts | **open** |
-| [B5154](b5154-a-permanent-put-names-an-end.md) | the answer to an S3 PUT can give an expiry date for an object that stays for good | **open** |
+| [B5153](b5153-a-key-leaves-if-a-complete-omits-a-part.md) | a private key can be published through S3, if a large upload has a part in the middle of the key and is completed without it | **partly fixed** |
+| [B5154](b5154-a-permanent-put-names-an-end.md) | the answer to an S3 PUT could give an expiry date for an object that stays for good | fixed |
 | [B5155](b5155-a-dry-run-does-not-ask-for-room.md) | `put --dry-run` says "would store" of a file that the quota or the allowance will refuse | **open** |
 | [B5160](b5160-revoking-a-successor-signed-no-checkpoint.md) | `operator revoke` of a successor's key signed no checkpoint, and exited 0 | fixed |
 | [B5161](b5161-a-host-that-was-off-never-found-new-keepers.md) | a host that was off while its keepers were replaced never joined again | fixed |
@@ -835,4 +834,5 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5201](b5201-lost-shelves-were-a-storm-for-good.md) | shelves that nobody could rebuild made a storm for good, so nothing was tagged or relayed again | fixed |
 | [B5202](b5202-refused-shelves-took-all-of-a-hosts-turns.md) | shelves that a host refused for want of room took all of its turns, and files that would have fitted were lost | fixed |
 | [B5203](b5203-put-stored-the-clients-marks.md) | `put` took the client's own `.marks` file for data, and failed a mirror of the config's folder | fixed |
-| [B5204](b5204-a-dead-host-outlasts-a-lone-members-restarts.md) | while the only member restarts every half minute, a plain keeper does not give up a dead host, so its slots are repaired late | **open** |
+| [B5204](b5204-a-dead-host-outlasts-a-lone-members-restarts.md) | while the only voting keeper restarts several times a minute, a dead host is not given up, so its slots are repaired late | **partly fixed** |
+| [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md) | rclone before 1.63 destroyed the last good copy of a lost object when it copied from the bucket | fixed |
