@@ -12,7 +12,7 @@ const (
 	proofBytesPerKeeper = 0.95e9 / 8
 	// leastKeepers is the smallest quorum that survives the loss of one.
 	leastKeepers = 3
-	// hostsPerKeeper binds once proofs do not. A keeper needs an idle connection to each of its hosts, and as many again for a storm's moves.
+	// hostsPerKeeper binds once proofs do not. In a storm a keeper needs about a core for each thousand of its hosts.
 	hostsPerKeeper = 6000
 	// spotCheckShare of the shelves get Merkle proofs from a second keeper in each period.
 	spotCheckShare = 0.01
