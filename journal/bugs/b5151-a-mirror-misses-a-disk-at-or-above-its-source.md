@@ -1,24 +1,41 @@
-# B5151: `put --mirror` can remove an unmounted disk's files from the name, in a container or if the disk is above the source
+# B5151: `put --mirror` in a container can remove an unmounted disk's files from the name, if the source has the same path on the disk as beneath it
 
-Status: open. Effect: wrong answer.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 The models that made and tested the fix of [B5025](b5025-a-mirror-removed-what-it-did-not-know-to-be-gone.md) left two cases. In each the disk is missing, the bare mount point has a stray file such as a log, and the mirror removes the disk's files with exit 0.
 
-| the disk | what protects its files |
+| the disk | what protected its files |
 |---|---|
 | Is mounted above the source | Only an empty folder on their path |
-| Is behind a source that a container is given as a mount | Nothing |
-
-P582 says that a mirror "changes nothing if a folder in the source has been empty since before its files were stored". In the container that is broken: the test's `blocks/` is such a folder. The rule of dates that B5025 replaced was meant for it.
+| Is behind a source that a container is given as a mount | Nothing, which broke P582 |
 
 ## Cause
-`checkMounted` in `bulk/mounts.go`. A disk above the source that seems to be missing counts only with an empty folder, since the source may have been moved. And a source that is a mount point passes whatever is behind it, since each night's snapshot may be another file system.
+A row's note said only how far above the source its disk was, so a missing disk could not be told from a source that had moved. And a mount point passed whatever was behind it, since each night's snapshot may be another file system.
 
-No fix has been tried. The rule of dates refused a folder that a database had drained, every night, so it cannot simply come back.
+## Fix
+The note has two more facts, each a hash of a path without its numbers, dates and UUIDs.
+- **The mount point above the source.** If a source still lies under that path, and it is not that mount, no row of it is removed.
+- **The mounted folder's path within its file system,** from `/proc/self/mountinfo`. A container that is given `/mnt/node` sees `/node` while a disk is at `/mnt`, and `/mnt/node` while none is. A row is removed only if that is the same.
+
+Two disks can have one such path. So in a bind mount, a folder that is empty, and whose change time is before its row's date, keeps the row, as P582 says. A copy made by `cp -a` has a new change time, and passes.
+
+| fact | why not |
+|---|---|
+| Device number, or `f_fsid` | Differs for each snapshot of ZFS or Btrfs, and may after a reboot |
+| The source's inode | Differs for each copy or checkpoint, so all rows would be written again each night |
+| Some file is unchanged | A node that starts without its disk makes the same first files |
+
+## What it costs
+- Up to 20 more bytes in a row that is not on the root's disk. The next mirror writes those rows once more.
+- A mirror with a file to remove is refused if a bind mount's folder has another name than last time, other than in its numbers, as with `monday` and `tuesday`.
+- It is refused too if a snapshot of a disk is bound, and a folder was drained between the last snapshot and its mirror, and not touched since.
+
+P582 keeps its words, but for the exception that B5025 gave: a folder that is known to be on its disk, and was drained.
 
 ## Tests
-Expected failure: `TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource` in `e2e`, with real bind mounts.
+`TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource` in `e2e`, with real mounts: six cases that must be refused, and five that must pass. Its last case is the expected failure.
 
 ## Known issue
+If `/data` of a disk is bound to `/data` of the host, and that is given to a container, the mirror sees the same path with and without the disk. Only an empty folder then stops it. A disk that is missing behind a network share is not seen either.
 Run `mountpoint` on the disk before the mirror, outside the container. Files that were removed are still in the version before.

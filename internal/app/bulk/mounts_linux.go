@@ -1,8 +1,12 @@
 package bulk
 
 import (
+	"fmt"
 	"io/fs"
+	"os"
+	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,4 +22,29 @@ func mountAt(folder string) (inode uint64, isMount, known bool) {
 	}
 	isMount = own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || own.Dev_major != parent.Dev_major || own.Dev_minor != parent.Dev_minor
 	return own.Ino, isMount, isMount || own.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
+
+// mountRoot returns the path, within its file system, of the folder that is mounted at or above another. It is "" if /proc does not say.
+func mountRoot(folder string) string {
+	f, err := os.OpenFile(folder, unix.O_PATH, 0)
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	info, _ := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", f.Fd()))
+	_, id, _ := strings.Cut(string(info), "mnt_id:\t")
+	id, _, _ = strings.Cut(id, "\n")
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Fields(line); len(fields) > 3 && fields[0] == id {
+			return fields[3]
+		}
+	}
+	return ""
+}
+
+// isUnchangedSince goes by the time that a copy cannot keep, so it is false of a folder that has been copied since.
+func isUnchangedSince(folder string, date time.Time) bool {
+	var stat unix.Stat_t
+	return unix.Stat(folder, &stat) != nil || time.Unix(stat.Ctim.Unix()).Before(date)
 }

@@ -5,6 +5,7 @@ package bulk
 import (
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
@@ -17,3 +18,8 @@ func mountAt(folder string) (inode uint64, isMount, known bool) {
 	point, _ := os.Stat(disk.MountPoint(folder)) // There is none on the root's disk.
 	return 0, os.SameFile(own, point), err == nil
 }
+
+func mountRoot(string) string { return "" }
+
+// isUnchangedSince cannot tell here, so a row that a mirror on Linux has noted is kept.
+func isUnchangedSince(string, time.Time) bool { return true }

@@ -32,10 +32,11 @@ type walked struct {
 	excluded bool // something in it is
 
 	// Only a mirror fills these in, by the names of folders.
-	empty         map[string]bool   // those that gave no entry
-	mounts        map[string]uint64 // see [walked.noteFolder]
+	empty         map[string]bool  // those that gave no entry
+	mounts        map[string]mount // see [walked.noteFolder]
 	mountsUnknown bool
-	mountAbove    uint64            // see [mountNote]
+	mountAbove    mount             // the nearest at or above the source, unless that is the system's root
+	above         map[uint64]string // the folders from the source up to that one, by their [pathTag]
 	states        map[string]uint64 // see [walked.noteFile]
 }
 
@@ -119,7 +120,7 @@ func (s *Store) expand(ctx context.Context, path string, isAlone bool) []*entry 
 func (s *Store) newWalked(path string, info fs.FileInfo) *walked {
 	w := &walked{path: path, tag: folderTag(path), info: info, reaching: s.Exclude.writtenFromAbove(path)}
 	if w.typed, w.resolved = clientupload.PathsOnDisk(path); s.mirrors {
-		w.empty, w.mounts, w.states = map[string]bool{}, map[string]uint64{}, map[string]uint64{}
+		w.empty, w.mounts, w.states = map[string]bool{}, map[string]mount{}, map[string]uint64{}
 	}
 	return w
 }
