@@ -1,18 +1,20 @@
-# B5152: `put --mirror` misses writes through `mmap` by another user or container, and can store a state that never existed
+# B5152: `put --mirror` missed writes through `mmap` by another user or container, and could store a state that never existed
 
-Status: open. Effect: wrong answer.
+Status: fixed.
 
 ## How it showed
 A model that tested the fix of [B5025](b5025-a-mirror-removed-what-it-did-not-know-to-be-gone.md) had a writer keep two mapped files equal. The mirror exited 0, and its version had 53 in one and 141 in the other (P344).
-That is now refused if the mirror can see the writer. From another PID namespace it still makes a version.
+The first fix refused that only if the mirror could see the writer. From another PID namespace it still made a version.
 
 ## Cause
-A write to a mapped page that is dirty already changes none of its file's times. So a mirror reads mapped files again before its commit, but it learns which are mapped from `/proc`. That hides the processes of other containers, and the mappings of other users. Other systems than Linux are not asked at all.
+A write to a mapped page that is dirty already changes none of its file's times. So a mirror read mapped files again before its commit, but it learnt which were mapped from `/proc`. That hides the processes of other containers, and the mappings of other users. Other systems than Linux were not asked at all.
 
-To read every file again would end it, and double what each mirror reads. That has not been tried.
+## Fix
+Every file is read again, unless its time is known to show any write. That takes two facts: the kernel grants a read lease just before the first read, so nobody has a mapping that can write; and the file system is ext4, XFS, Btrfs or F2FS, which date the first write to a new mapping. The search of `/proc` is gone.
+
+## What it costs
+A mirror reads all of its files twice on other file systems, such as ZFS, overlays and NFS, on other systems than Linux, and where it neither owns them nor has `CAP_LEASE`. It keeps about 80 bytes more for each such file. Otherwise it costs one more `open` for each file.
+Only ext4 and tmpfs were tried.
 
 ## Tests
-Expected failure: `TestAMirrorSeesAWriteThroughAMappingOfAHiddenProcess` in `internal/keeper/tests/names`.
-
-## Known issue
-LMDB and MDBX can write in this way. Mirror a snapshot, or stop the database first.
+`TestAMirrorSeesAWriteThroughAMappingOfAHiddenProcess` in `internal/keeper/tests/names`, on a disk and in memory.

@@ -45,7 +45,7 @@ func (s *Store) Mirror(ctx context.Context, c *client.Client, name *client.Name,
 	if err != nil {
 		return nil, 0, err
 	}
-	m := &mirror{Store: s, transaction: t, mappedInodes: mappedInodes()}
+	m := &mirror{Store: s, transaction: t}
 	for len(files) > 0 && err == nil {
 		step := nextStep(files)
 		files, err = files[len(step):], m.stage(ctx, step)
@@ -95,9 +95,7 @@ type mirror struct {
 	staged       []stagedFile
 	changed      bool // some need a new row
 	sawUnchanged bool // some file gave [ErrUnderRepair]
-
-	mappedInodes map[uint64]bool
-	mapped       []mappedFile
+	rereads      []reread
 }
 
 // stagedFile is the little that a [Result] needs.
@@ -128,8 +126,8 @@ func (m *mirror) stage(ctx context.Context, step []*entry) error {
 		if !f.listed && m.DryRun == nil {
 			changes = append(changes, f.change())
 		}
-		if m.mappedInodes[inodeOf(f.info)] && m.DryRun == nil {
-			m.mapped = append(m.mapped, mappedFile{f.upload, f.object.Content.Sum(), f.object.Content.Pieces()})
+		if f.mayChangeUnseen {
+			m.rereads = append(m.rereads, rereadOf(f))
 		}
 		file := stagedFile{name: f.name, size: f.result.Size, had: f.result.Had, endsS: f.result.Ends.Unix()}
 		if stored := f.object.Content.Stored(); stored != (client.Stored{}) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"hash/maphash"
 	"io/fs"
+	"runtime"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -24,21 +25,30 @@ func (w *walked) noteFile(folder string, info fs.FileInfo) {
 	}{info.Name(), stampOf(info), inodeOf(info)})
 }
 
-// mappedFile was in a shared mapping when the mirror began. A write through that need not change its time, so it is read again.
-type mappedFile struct {
-	upload
+// reread is a file that may be written with no change of its time, so it is read again. That can be every file, so it is kept small.
+type reread struct {
+	name   string
+	in     *walked
 	sum    client.ContentID
-	pieces []client.Piece
+	pieces []client.Piece // nil if there is only one
 }
 
-func (f mappedFile) check(ctx context.Context) error {
-	file, err := f.open()
+func rereadOf(f *uploaded) reread {
+	r := reread{name: f.name, in: f.in, sum: f.object.Content.Sum()}
+	if pieces := f.object.Content.Pieces(); len(pieces) > 1 {
+		r.pieces = pieces
+	}
+	return r
+}
+
+func (f reread) check(ctx context.Context) error {
+	file, err := upload{name: f.name, top: f.in.path, named: f.in.info}.open()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	if _, same := holds(ctx, file, f.sum, f.pieces...); !same {
-		return cmp.Or(ctx.Err(), errChangedDuring(f.path))
+		return errChangedDuring(within(f.in.path, f.name))
 	}
 	return nil
 }
@@ -49,10 +59,17 @@ func errChangedDuring(path string) error {
 
 // checkUnchanged walks some folders again.
 func (m *mirror) checkUnchanged(ctx context.Context, sources []*walked) error {
-	for _, f := range m.mapped {
-		if err := f.check(ctx); err != nil {
-			return err
+	reading, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	each(m.rereads, withinDescriptors(runtime.GOMAXPROCS(0)), func(f reread) {
+		if reading.Err() != nil {
+			return
+		} else if err := f.check(reading); err != nil {
+			stop(err)
 		}
+	})
+	if err := context.Cause(reading); err != nil {
+		return cmp.Or(ctx.Err(), err)
 	}
 	again := &Store{Exclude: m.Exclude, Except: m.Except, ExceptPaths: m.ExceptPaths, Skipped: func(string) {}, mirrors: true}
 	for _, then := range sources {

@@ -66,6 +66,8 @@ type uploaded struct {
 	listed bool           // the name had just these bytes under its key
 	resent bool           // old is joined from pieces, and its bytes have been stored again as one
 
+	mayChangeUnseen bool // see [reread]
+
 	overPermanent atomic.Bool // it has a term, and a commit has seen permanent content of its size under its key
 }
 
@@ -182,7 +184,7 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 			return errNotUrgent
 		}
 	}
-	f.read = time.Now()
+	f.read, f.mayChangeUnseen = time.Now(), s.mirrors && s.DryRun == nil && f.size() > 0 && !showsWrites(f.path)
 	opts := append(s.optionsFor(f.upload), client.WithSpareQuota(versionQuota+p.unnamed.Load()))
 	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content, opts)
 	if err != nil {

@@ -36,6 +36,8 @@ var (
 	leasedByServer = []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}
 	// These may grant one while another machine, or the host of a virtual one, has the file open.
 	writtenElsewhere = []uint32{unix.FUSE_SUPER_MAGIC, unix.V9FS_MAGIC, unix.CEPH_SUPER_MAGIC, unix.OCFS2_SUPER_MAGIC}
+	// These change a file's time at the first write to each page of a new mapping.
+	notingMappedWrites = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC}
 )
 
 func isOn(f *os.File, fileSystems []uint32) bool {
@@ -84,18 +86,19 @@ func isMapped(f *os.File) bool {
 	})
 }
 
-// mappedInodes returns those of the files, on any disk, that the processes which we may look at have in shared mappings.
-func mappedInodes() map[uint64]bool {
-	inodes := map[uint64]bool{}
-	tables, _ := filepath.Glob("/proc/[0-9]*/maps") // The pattern is valid.
-	for _, table := range tables {
-		for _, m := range readMappings(table) {
-			if m.shared {
-				inodes[m.inode] = true
-			}
-		}
+// showsWrites reports whether any write to a file from now on must change its time. One through a mapping need not, if it
+// is to a page that is dirty already, or the file system does not note it. A lease shows mappings that /proc would hide.
+func showsWrites(path string) bool {
+	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return false
 	}
-	return inodes
+	defer f.Close()
+	if !isOn(f, notingMappedWrites) {
+		return false
+	}
+	_, err = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	return err == nil
 }
 
 func canWrite(link string) bool {
@@ -106,9 +109,7 @@ func canWrite(link string) bool {
 type mapping struct {
 	from     uint64
 	file     string // device and inode
-	inode    uint64
-	shared   bool
-	writable bool // it is shared, and its protection allows writes or could be changed to
+	writable bool   // it is shared, and its protection allows writes or could be changed to
 }
 
 func readMappings(path string) (all []mapping) {
@@ -117,8 +118,7 @@ func readMappings(path string) (all []mapping) {
 		switch fields := strings.Fields(line); {
 		case len(fields) >= 5 && !strings.HasSuffix(fields[0], ":"):
 			from, _, _ := strings.Cut(fields[0], "-")
-			m := mapping{file: fields[3] + " " + fields[4], shared: strings.HasSuffix(fields[1], "s")}
-			m.inode, _ = strconv.ParseUint(fields[4], 10, 64)
+			m := mapping{file: fields[3] + " " + fields[4]}
 			m.from, _ = strconv.ParseUint(from, 16, 64) // The kernel wrote it.
 			all = append(all, m)
 		case len(all) > 0 && strings.HasPrefix(line, "VmFlags:"):

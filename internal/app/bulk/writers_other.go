@@ -13,4 +13,5 @@ func watchWriters(*os.File) (written func() bool, sure bool) {
 	return func() bool { return false }, runtime.GOOS == "windows"
 }
 
-func mappedInodes() map[uint64]bool { return nil }
+// showsWrites cannot tell here whether a file is written through a mapping, which need not change its time.
+func showsWrites(string) bool { return false }

@@ -6,11 +6,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/skip"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -23,6 +23,13 @@ func TestAMirrorSeesAWriteThroughAMappingOfAHiddenProcess(t *testing.T) {
 		simtest.Run(t, func(t *testing.T) { mirrorBesideHiddenWriter(t, dir, os.NewFile(3, "writer")) })
 		return
 	}
+	// On a disk a lease shows the writer, though a writeback may also make its next write change the file's time. In memory none does.
+	for _, parent := range []string{t.TempDir(), "/dev/shm"} {
+		writeBesideHiddenMirror(t, variable, parent)
+	}
+}
+
+func writeBesideHiddenMirror(t *testing.T, variable, parent string) {
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -34,16 +41,16 @@ func TestAMirrorSeesAWriteThroughAMappingOfAHiddenProcess(t *testing.T) {
 	if out, err := unshare("true").CombinedOutput(); err != nil {
 		skip.Because(t, "this test needs a PID namespace: "+string(out))
 	}
-	dir, err := os.MkdirTemp("/dev/shm", "mapped") // On a disk, a writeback would make the next write change the file's time.
+	dir, err := os.MkdirTemp(parent, "mapped")
 	check(err)
 	defer os.RemoveAll(dir)
 	f, err := os.Create(filepath.Join(dir, "0"))
 	check(err)
-	defer f.Close()
 	check(f.Truncate(1))
 	page, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	check(err)
 	defer unix.Munmap(page)
+	check(f.Close()) // The mapping alone is left.
 	page[0] = 1
 
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -83,9 +90,7 @@ func mirrorBesideHiddenWriter(t *testing.T, dir string, writer io.ReadWriter) {
 	if now, err := os.ReadFile(filepath.Join(dir, "0")); err != nil || now[0] != 2 {
 		t.Fatalf("the file has %v: %v", now, err)
 	}
-	var broken error
-	if m.err == nil {
-		broken = errors.New("the mirror made a version, though a file changed while it ran")
+	if m.err == nil || !strings.Contains(m.err.Error(), "changed during") {
+		t.Errorf("a file changed while the mirror ran, which gave %v", m.err)
 	}
-	knownbug.Shows(t, "B5152", broken)
 }
