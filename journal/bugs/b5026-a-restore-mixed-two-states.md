@@ -24,7 +24,7 @@ That fix had also refused a user who owned only a subfolder, or shared a folder 
 
 ## What it costs
 A restore walks the folders that it writes into, and over another version all of them. One with `--strip`, and a prefix that does not spell out those folders, lists the name twice.
-A folder that was filled in another way, by an earlier release, or by moving a restored subfolder into it, has no record, so all of its files count as the user's own. Two versions can still be mixed there, which is open as [B5150](b5150-a-restore-into-a-folder-with-no-record.md).
+A folder that was filled in another way, by an earlier release, or by moving a restored subfolder into it, has no record, so all of its files counted as the user's own. That is [B5150](b5150-a-restore-into-a-folder-with-no-record.md).
 
 ## Tests
 `mixed_states_test.go` in `internal/keeper/tests/names`, and `TestARestoreNeedsNoMoreRightsThanItsFilesDo` in `e2e`. Two tests that had `--strip` merge folders, and wanted only the clashing files to fail, now want the refusal.

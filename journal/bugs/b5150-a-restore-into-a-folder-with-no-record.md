@@ -1,18 +1,29 @@
-# B5150: `get --name` can mix two versions, with exit 0, in a folder that was moved or that an earlier release restored
+# B5150: `get --name` can mix two states, with exit 0, if an old version's files were moved into a restored folder, or have changed since
 
-Status: open. Effect: wrong answer.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 A model that tested the fix of [B5026](b5026-a-restore-mixed-two-states.md) restored version 2, moved its `db` to another parent, and restored version 1 into that. `db` then had the logs of both, and the exit was 0 (P15).
-The same happens in a folder that was filled by an earlier release, or by a copy that drops extended attributes.
+The same happened in a folder that was filled by an earlier release, or by a copy that drops extended attributes.
 
 ## Cause
-A restore knows another version's files only by the record that the earlier restore left with its target folder. With no record, every file counts as the user's own.
+A restore knew another version's files only by the record that the earlier restore left with its target folder. With no record, every file counted as the user's own.
 
-No fix has been tried. To refuse every file that the version lacks would also refuse a folder with the user's own files. To look for each in all other versions costs a listing for each version.
+## Fix
+A file that neither this version nor a recorded one has is looked for in the name's other versions. It is left over if one has the same bytes at that path. With no keeper, the search begins at the highest version that the hosts show.
+
+| the folder | versions that are read | if one cannot be |
+|---|---|---|
+| Has no record, and has some of this version's paths | All, up to 10,000 | The restore is refused |
+| Any other | The latest eight, and the eight up to this one, for 10 s at most | It goes on |
+
+To refuse every file that the version lacks would refuse a folder with the user's own files. To read all versions each time would make every restore beside such a file as slow as the name is old.
+
+## What it costs
+A restore looks up each file that is already in the folders that it writes to. If some are unknown, it reads up to 16 versions more, and once all of them. A name with more than 10,000, or with a lost one, needs the user's own files moved away for that once.
 
 ## Tests
-Expected failure: `TestARestoreRefusesAnotherVersionThatHasNoRecord` in `internal/keeper/tests/names`.
+`TestARestoreRefusesAnotherVersionThatHasNoRecord` in `internal/keeper/tests/names`. Its last case is the expected failure.
 
 ## Known issue
-Restore a database into an empty folder, unless this release restored that same folder, where it is now.
+Files with no record still pass for the user's own in three cases: they have changed since they were restored; they came from another folder of the name, by `--strip`; or their version is not among those 16, and they were moved into a folder that has a record, or that has none of this version's paths. Restore a database into an empty folder.

@@ -33,6 +33,12 @@ type leftOvers struct {
 	shown  []string
 	count  int
 	unsure bool // a gap may hide one
+
+	// unknown is what the written folders have, and neither this version nor a recorded one. A folder's path ends in a slash.
+	unknown    []string
+	unrecorded bool // no restore of the name has looked at some of that
+	overlaps   bool // the folder has some of this version's paths
+	compared   map[fileVersion]bool
 }
 
 // checkNoneLeftOver reads an earlier version only for a file that this version lacks.
@@ -47,10 +53,14 @@ func (n *NameRestore) checkNoneLeftOver(ctx context.Context) (sure bool, _ error
 			earlier = l.add(earlier, record, above, "")
 		}
 	}
-	if err := l.walk(ctx, "", true, earlier); l.count == 0 {
+	err := l.walk(ctx, "", true, false, earlier)
+	if err == nil && l.count == 0 && len(l.unknown) > 0 {
+		err = l.searchOtherVersions(ctx)
+	}
+	if l.count == 0 {
 		return !l.unsure, err
 	}
-	return false, rpc.Errorf(rpc.Failed, "%s would be a mix of two states: an earlier restore left files there that this one lacks, %d in all, such as %s. Delete those, or restore into an empty folder",
+	return false, rpc.Errorf(rpc.Failed, "%s would be a mix of two states: it has files of another version that this one lacks, %d in all, such as %s. Delete those, or restore into an empty folder",
 		n.Into, l.count, strings.Join(l.shown, ", "))
 }
 
@@ -67,13 +77,17 @@ func (l *leftOvers) add(earlier []earlierRestore, record []restoredFrom, above, 
 
 // walk goes through a folder, which is "" or ends in a slash. Only if this restore writes there does its record count: any other
 // may be a copy that the user keeps beside this one. A link is followed only then too.
-func (l *leftOvers) walk(ctx context.Context, folder string, isWritten bool, earlier []earlierRestore) error {
+func (l *leftOvers) walk(ctx context.Context, folder string, isWritten, isRecorded bool, earlier []earlierRestore) error {
 	if isWritten {
 		record, err := readRecord(within(l.Into, folder))
 		if err != nil {
 			return err
 		}
 		earlier = l.add(earlier, record, "", folder)
+		isRecorded = isRecorded || slices.ContainsFunc(record, func(r restoredFrom) bool {
+			now := l.restoring(folder)
+			return r.name() == now.name() && strings.HasPrefix(now.scope(), r.scope())
+		})
 	}
 	entries, err := os.ReadDir(within(l.Into, folder))
 	if errors.Is(err, fs.ErrPermission) && (!isWritten || len(earlier) == 0) { // such as lost+found
@@ -81,13 +95,19 @@ func (l *leftOvers) walk(ctx context.Context, folder string, isWritten bool, ear
 	}
 	for i := 0; err == nil && i < len(entries); i++ {
 		name, entry := folder+entries[i].Name(), entries[i]
-		inScope := strings.HasPrefix(name, l.scope)
+		inScope, unknown := strings.HasPrefix(name, l.scope), false
 		if isWritten && !entry.Type().IsRegular() && l.writesInto(ctx, name+"/") {
-			err = l.walk(ctx, name+"/", true, earlier)
-		} else if len(earlier) > 0 && entry.IsDir() && (inScope || strings.HasPrefix(l.scope, name+"/")) {
-			err = l.walk(ctx, name+"/", false, earlier)
-		} else if len(earlier) > 0 && inScope {
-			err = l.check(ctx, name, earlier)
+			err = l.walk(ctx, name+"/", true, isRecorded, earlier)
+		} else if entry.IsDir() {
+			if name += "/"; len(earlier) > 0 && (inScope || strings.HasPrefix(l.scope, name)) {
+				err = l.walk(ctx, name, false, isRecorded, earlier)
+			}
+			unknown = isWritten && inScope && hasFile(within(l.Into, name))
+		} else if inScope && !strings.HasPrefix(entry.Name(), recordFile) {
+			unknown, err = l.check(ctx, name, earlier)
+		}
+		if unknown && isWritten {
+			l.unknown, l.unrecorded = append(l.unknown, name), l.unrecorded || !isRecorded
 		}
 	}
 	return err
@@ -105,28 +125,34 @@ func (n *NameRestore) writesInto(ctx context.Context, folder string) bool {
 	return false
 }
 
-// check counts a file if it is left over.
-func (l *leftOvers) check(ctx context.Context, name string, earlier []earlierRestore) error {
+// check counts a file if the records show that it is left over. It reports whether no version that they or this restore name has it.
+func (l *leftOvers) check(ctx context.Context, name string, earlier []earlierRestore) (unknown bool, _ error) {
 	if _, err := l.Version.Stat(ctx, l.stripped+name); isGap(err) {
 		l.unsure = true
-		return nil
+		return false, nil
 	} else if client.CodeOf(err) != client.NotFound {
-		return err
+		l.overlaps = true
+		return false, err
 	}
 	for _, r := range earlier {
 		if had, err := l.had(ctx, r, r.above+name[len(r.below):]); err != nil {
-			return rpc.Errorf(rpc.Unavailable, "%.200q may be left over from %s, which cannot be read: %v. Move it away, or restore into an empty folder", name, r.Version, err)
+			return false, rpc.Errorf(rpc.Unavailable, "%.200q may be left over from %s, which cannot be read: %v. Move it away, or restore into an empty folder", name, r.Version, err)
 		} else if had {
-			if l.count++; l.count <= maxLeftOverShown {
-				l.shown = append(l.shown, fmt.Sprintf("%.200q", name))
-			}
-			if l.LeftOver != nil {
-				l.LeftOver(name)
-			}
-			break
+			l.note(name)
+			return false, nil
 		}
 	}
-	return nil
+	return true, nil
+}
+
+// note counts a file that is left over.
+func (l *leftOvers) note(name string) {
+	if l.count++; l.count <= maxLeftOverShown {
+		l.shown = append(l.shown, fmt.Sprintf("%.200q", name))
+	}
+	if l.LeftOver != nil {
+		l.LeftOver(name)
+	}
 }
 
 // had takes a path within the earlier restore's own folder.

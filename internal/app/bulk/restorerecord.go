@@ -17,7 +17,7 @@ import (
 
 // A restore deletes nothing, so over another version it could leave a mix of two states, which a database may open as if it were one.
 // So each folder has a record of the versions that have been restored into it. A file that one of those has, and the version at hand
-// lacks, is *left over*. Any other file is the user's own. The record is written before the first file, so it covers a run that is killed.
+// lacks, is *left over*. unrecorded.go judges any other file. The record is written before the first file, so it covers a run that is killed.
 
 const (
 	// The record is an attribute of the folder, so that the folder has only the version's files. Where it cannot be, it is a file.

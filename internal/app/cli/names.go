@@ -102,7 +102,7 @@ func getName(ctx context.Context, cmd *cobra.Command, job *bulk.NameRestore, arg
 			Code    string `json:"code"`
 			Cause   string `json:"cause"`
 			Error   string `json:"error"`
-		}{path, bulk.RawPath(path), "failed", "left_over", "an earlier restore left it, and this version lacks it"}, "left over  %s\n", printable(path))
+		}{path, bulk.RawPath(path), "failed", "left_over", "another version has it, and this one lacks it"}, "left over  %s\n", printable(path))
 	}
 	var gaps client.Gaps
 	err = reportRestores(cmd, job.Restore, bulk.List{}, quiet, func() (err error) {

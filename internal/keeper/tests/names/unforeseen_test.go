@@ -2,8 +2,6 @@ package names_test
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
@@ -12,28 +10,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
-
-func TestARestoreRefusesAnotherVersionThatHasNoRecord(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s, first := rig.NewSwarm(t), t.TempDir()
-		nights := []rig.Contents{{"CURRENT": "1", "1.log": "a"}, {"CURRENT": "2", "2.log": "b"}}
-		for _, night := range nights {
-			s.Must(mirror(s, t.Context(), nil, nil, folderOf(s, night)).err)
-		}
-		_, err := restoreOver(s, first, "n@2", 0)
-		s.Must(err)
-		moved := t.TempDir()
-		s.Must(os.Rename(filepath.Join(first, "db"), filepath.Join(moved, "db")))
-		for how, dir := range map[string]string{"moved": moved, "filled as by an earlier release": folderOf(s, inFolder("db/", nights[1]))} {
-			var mixed error
-			_, refusal := restoreOver(s, dir, "n@1", 0)
-			if _, gone := os.Stat(filepath.Join(dir, "db/2.log")); refusal == nil && gone == nil {
-				mixed = errors.New("version 1 was restored beside a file of version 2, in a folder that was " + how)
-			}
-			knownbug.Shows(t, "B5150", mixed)
-		}
-	})
-}
 
 func TestADryRunForetellsARefusalByTheQuota(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
