@@ -10,6 +10,9 @@ import (
 type QuotaUsage struct {
 	Bytes int64 `json:"bytes"` // as a quota counts them: before redundancy, and with each file's padding
 	Quota int64 `json:"quota"` // zero for no limit
+	// Today is what it has stored with a term in its present day, and Allowance the most that it may, or zero for no limit.
+	Today     int64 `json:"temporary_today,omitempty"`
+	Allowance int64 `json:"temporary_allowance,omitempty"`
 }
 
 // Usage returns what this config's operator has been charged for, which includes every store that was acknowledged before the call.

@@ -28,6 +28,9 @@ type OperatorUsage struct {
 type OwnUsage struct {
 	Bytes int64 `cbor:"1,keyasint"`
 	Quota int64 `cbor:"2,keyasint"` // zero for no limit
+	// Today is what it has stored with a term in its present day, and Allowance the most that it may, or zero for no limit.
+	Today     int64 `cbor:"75,keyasint,omitempty"`
+	Allowance int64 `cbor:"76,keyasint,omitempty"`
 }
 
 // Quota is the most bytes that an operator may store, or zero for no limit.

@@ -31,10 +31,10 @@ So the note also counts the mounted sources, outlasts a `put`, and says how far 
 - A folder that is no longer a mount point on purpose needs an `rm` of the files that have gone with that.
 
 P582 stands: "`put --mirror` changes nothing if a folder in the source has been empty since before its files were stored." The fix adds to it: "`put --mirror` changes nothing if a missing file was, at the last mirror, under a mount point in the source that is none now, or was in a folder that is empty and not known to be on its disk."
-Those words do not replace the old ones, which also cover a container that is given its source as a mount. There the fix breaks P582. The one exception that is meant is a folder that is known to be on its disk, and was drained.
+Those words do not replace the old ones, which also cover a container that is given its source as a mount. There the fix broke P582. The one exception that is meant is a folder that is known to be on its disk, and was drained.
 P344 gains: "a file in it changes meanwhile".
 
-## What is left
+## What was left
 - [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md): a disk above the source protects only empty folders, and a container that is given the source as a mount cannot tell at all.
 - [B5152](b5152-a-mirror-misses-a-hidden-mapping.md): writes through `mmap` by a process that the mirror may not look at.
 

@@ -31,5 +31,6 @@ func (s *Service) showUsage(ctx context.Context, from rpc.Caller, _ rpc.None) (a
 	if s.Catalog.Sync(ctx) != nil {
 		return api.OwnUsage{}, node.ErrNoQuorum
 	}
-	return api.OwnUsage{Bytes: s.Catalog.Usage(from.ID), Quota: s.Catalog.QuotaOf(from.ID, from.Grant.Quota)}, nil
+	a := s.Catalog.AllowanceOf(from.ID, from.Grant.Quota)
+	return api.OwnUsage{Bytes: s.Catalog.Usage(from.ID), Quota: s.Catalog.QuotaOf(from.ID, from.Grant.Quota), Today: a.Today, Allowance: a.PerDay}, nil
 }
