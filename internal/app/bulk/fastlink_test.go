@@ -18,10 +18,12 @@ func TestARestoreOfSmallFilesWidensAsFarAsItsLinkAndItsMemoryBear(t *testing.T) 
 	for _, c := range []struct {
 		link              float64 // bytes a second
 		size, least, most int
+		nearby            bool
 	}{
-		{125e6, 64 << 10, 128, widestRestore},
-		{2.5e6, 64 << 10, narrowest, restoreWidth + narrowest},
-		{1250e6, smallFile, 2 * restoreWidth, restoreBudget / (2 * smallFile)},
+		{125e6, 64 << 10, 128, widestRestore, false},
+		{125e6, 64 << 10, restoreWidth, restoreWidth, true},
+		{2.5e6, 64 << 10, narrowest, restoreWidth + narrowest, false},
+		{1250e6, smallFile, 2 * restoreWidth, restoreBudget / (2 * smallFile), false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			m := &memory{}
@@ -48,7 +50,7 @@ func TestARestoreOfSmallFilesWidensAsFarAsItsLinkAndItsMemoryBear(t *testing.T) 
 				time.Sleep(roundTrips/2 + time.Duration(float64(add(1)*c.size)/c.link*float64(time.Second)))
 				return m.Find(ctx, file)
 			})
-			check(t, (&Restore{Source: shared, Report: func(r Result) { check(t, r.Err) }}).Run(t.Context(), items, t.TempDir()))
+			check(t, (&Restore{Source: shared, Nearby: func() bool { return c.nearby }, Report: func(r Result) { check(t, r.Err) }}).Run(t.Context(), items, t.TempDir()))
 			if crowd < c.least || crowd > c.most {
 				t.Errorf("at %v bytes a second, %d fetches were in flight at most", c.link, crowd)
 			}

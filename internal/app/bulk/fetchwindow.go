@@ -210,11 +210,12 @@ func (w *fetchWindow) through(fetch func() error) error {
 	return err
 }
 
-// notePace adds a place for each small file that came at a [roomyPace], and takes one away for any other fetch.
-func (w *fetchWindow) notePace(size int64, took time.Duration, err error) {
+// notePace adds a place for each small file that came at a [roomyPace], and takes one away for any other fetch. Among nearby hosts
+// the processor is the limit, and each further place only costs it k more handshakes.
+func (w *fetchWindow) notePace(size int64, took time.Duration, hostsAreNearby bool, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err == nil && size <= smallFile && float64(size) > roomyPace*max(took, queueDelay).Seconds() {
+	if err == nil && !hostsAreNearby && size <= smallFile && float64(size) > roomyPace*max(took, queueDelay).Seconds() {
 		w.extra = min(w.extra+1, widestRestore-restoreWidth)
 	} else {
 		w.extra = max(w.extra-1, 0)

@@ -31,6 +31,8 @@ type Restore struct {
 	Source Source
 	// Received returns the bytes that the source has had from hosts so far. Without it, the link is taken to be idle.
 	Received func() int64
+	// Nearby reports whether the hosts are on our own network. Without it, they are taken to be far.
+	Nearby func() bool
 	// Echo waits for a keeper's answer. Without it, slow hosts are taken for a slow link.
 	Echo func(context.Context) error
 	// Keeper, unless it is nil, names the one that Echo would ask. Each is timed against its own best answer.
@@ -231,7 +233,7 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 		return 0, false, errFolderInTheWay // Other paths of the list may lead through it.
 	}
 	err = r.window.through(func() (err error) {
-		defer func(began time.Time) { r.window.notePace(size, time.Since(began), err) }(time.Now())
+		defer func(began time.Time) { r.window.notePace(size, time.Since(began), r.Nearby != nil && r.Nearby(), err) }(time.Now())
 		share := &memoryShare{budget: r.memory}
 		defer share.release()
 		file, err := share.find(ctx, d.Size, func(ctx context.Context) (File, error) { return r.find(ctx, d) })

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/client/wiring"
 )
 
 func newGet() *cobra.Command {
@@ -69,7 +70,7 @@ that the config knows of have gone too, give the address of any other with --hos
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			go limitGarbage(ctx, clientGarbage)
-			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Keeper: c.FirstKeeper, Expect: c.Expect, Latest: *latest, Replace: *replace}
+			job := &bulk.Restore{Source: bulk.From(c), Received: c.Received, Nearby: wiring.Of(c).Core.Gatherer.HostsAreNearby, Echo: c.Echo, Keeper: c.FirstKeeper, Expect: c.Expect, Latest: *latest, Replace: *replace}
 			if *name != "" {
 				return getName(ctx, cmd, &bulk.NameRestore{Restore: job, Client: c, Strip: int(*strip), Into: *into}, *name, flags.quiet)
 			} else if *list != "" {
