@@ -18,23 +18,27 @@ import (
 type rounds struct {
 	t               testing.TB
 	client          *rpc.Client
+	polling         context.Context // of the calls
 	regular, others []rpc.Peer
 	dials, open     atomic.Int64
 }
 
 // newRounds has the room come from IdleRoom if lent is set, and else from MaxIdle.
 func newRounds(t testing.TB, regular, others, room int, lent bool) *rounds {
-	r, network, isRegular := &rounds{t: t}, rpctest.NewNetwork(), map[rpc.Peer]bool{}
+	r, network, claims := &rounds{t: t, polling: t.Context()}, rpctest.NewNetwork(), map[rpc.Peer]rpc.Claim{}
 	var peers []rpc.Peer
 	for i := range regular + others {
 		node := rpctest.Start(t, network.Anyone())
 		whoami.Handle(node.Server, func(context.Context, rpc.Caller, rpc.None) (string, error) { return "", nil })
-		peers, isRegular[node.Peer] = append(peers, node.Peer), i < regular
+		if peers = append(peers, node.Peer); i < regular {
+			claims[node.Peer] = rpc.Regular
+		}
 	}
 	r.regular, r.others = peers[:regular], peers[regular:]
+	budget := rpc.NewBudget(1, 1<<20, time.Second)
 	opts := rpc.ClientOptions{
 		Dial: rpctest.Dial(t), MaxIdle: room,
-		Payer: func(to rpc.Peer) rpc.Payer { return rpc.Payer{Regular: isRegular[to]} },
+		Payer: func(to rpc.Peer) rpc.Payer { return rpc.Payer{Budget: budget, Claim: claims[to]} },
 		Watch: func(c net.Conn) net.Conn {
 			r.dials.Add(1)
 			r.open.Add(1)
@@ -53,7 +57,7 @@ func newRounds(t testing.TB, regular, others, room int, lent bool) *rounds {
 func (r *rounds) call(peers ...rpc.Peer) int64 {
 	before := r.dials.Load()
 	for _, peer := range peers {
-		if _, err := whoami.Do(r.t.Context(), r.client, peer, rpc.None{}); err != nil {
+		if _, err := whoami.Do(r.polling, r.client, peer, rpc.None{}); err != nil {
 			r.t.Error(err)
 		}
 	}
