@@ -66,6 +66,8 @@ type uploaded struct {
 	listed bool           // the name had just these bytes under its key
 	resent bool           // old is joined from pieces, and its bytes have been stored again as one
 
+	mayChangeUnseen bool // see [reread]
+
 	overPermanent atomic.Bool // it has a term, and a commit has seen permanent content of its size under its key
 }
 
@@ -182,22 +184,25 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 			return errNotUrgent
 		}
 	}
-	f.read = time.Now()
-	opts := append(s.optionsFor(f.upload), client.WithSpareQuota(versionQuota+p.unnamed.Load()))
-	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content, opts)
+	f.read, f.mayChangeUnseen = time.Now(), s.mirrors && s.DryRun == nil && f.size() > 0 && !showsWrites(f.path)
+	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content, versionQuota+p.unnamed.Load())
 	if err != nil {
 		return err
 	}
 	f.object = client.Object{Key: f.result.Path, Content: content}
 	f.tellStored(content)
-	if s.DryRun != nil {
-		f.result.Size, f.result.Had = f.size(), isOld && old.Key != ""
-	} else if old.Key != "" {
+	if old.Key != "" {
 		if f.old = old.Content; isOld {
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
-			f.object, f.listed = old, !s.Remove && (f.mount == "" || f.mount == old.Meta[mountNote]) && p.isConfirmed(ctx, old)
+			f.object, f.listed = old, !s.Remove && (f.mount == "" || f.mount == old.Meta[mountNote]) && (s.DryRun != nil || p.isConfirmed(ctx, old))
 		} else if len(f.old.Pieces()) > 1 && f.old.Size() == f.size() {
 			f.resent = f.mayHave(ctx, f.old) && !f.hasChanged()
+		}
+	}
+	if s.DryRun != nil {
+		f.result.Size, f.result.Had = f.size(), isOld && old.Key != ""
+		if err := s.DryRun.chargeRow(ctx, f); err != nil {
+			return err
 		}
 	}
 	p.unnamed.Add(f.rowQuota())
