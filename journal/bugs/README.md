@@ -741,7 +741,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3910](b3910-a-spent-round-reads-its-whole-queue.md) | with a few keepers and hundreds of thousands of lost shelves, a storm healed more slowly than its hosts could | fixed |
 | [B3930](b3930-status-missed-a-host-that-is-too-old.md) | `status` once gave no warning of a running host that is too old | fixed |
 | [B3950](b3950-two-benchmarks-do-not-run.md) | `drill links --cases paused-keeper` and `minio.sh` fail | **open** |
-| [B3951](b3951-small-restores-on-loopback-are-slower.md) | on loopback, a restore of many small files can be slower than in release 0.1 | **open** |
+| [B3951](b3951-small-restores-on-loopback-are-slower.md) | on loopback, a restore of many small files was slower than in release 0.1 | fixed |
 | [B3952](b3952-the-aged-model-moved-a-good-hosts-shelves.md) | the model counted the shelves of a host that had left for good as moved wrongly | no bug |
 | [B3970](b3970-an-ended-group-got-files-and-no-seats.md) | a keeper with a failing index gave an ended group files and no seats | fixed |
 | [B3971](b3971-a-full-scan-leaves-too-little-of-the-deadline.md) | a loss just before a lost catalog is repaired late, if the free hosts lie or are slow | **open** |
@@ -760,7 +760,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B4010](b4010-a-tricklers-successor-died-at-once.md) | a repair was late when a very slow host's replacement died at once | **open** |
 | [B4011](b4011-a-starved-drill-dates-repairs-late.md) | a starved drill dates repairs late, and then blames `status` | **open** |
 | [B4040](b4040-a-leave-waits-for-an-invited-host-unsaid.md) | `host leave` asks for more hosts when only an invited one would do, and the admin is not told | **open** |
-| [B4041](b4041-usage-omits-the-allowance.md) | `usage` does not show the allowance for temporary files | **open** |
+| [B4041](b4041-usage-omits-the-allowance.md) | `usage` did not show the allowance for temporary files | fixed |
 | [B4042](b4042-the-package-lacks-files-that-its-guides-name.md) | the Debian package lacked the README, and the alert rules that its guides link to | fixed |
 | [B5001](b5001-the-admin-took-a-restarting-keeper-for-none.md) | the admin's commands took a restarting keeper for none | fixed |
 | [B5002](b5002-nodes-made-folders-after-theirs-had-gone.md) | `host --count` and a keeper made folders again after theirs had gone | fixed |
@@ -813,12 +813,12 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5128](b5128-an-earlier-copy-ended-a-live-object-after-a-restore.md) | after a restore, an earlier copy's end made a live object absent | fixed |
 | [B5129](b5129-waiting-temporary-puts-took-every-turn.md) | temporary PUTs that waited for room took every turn of a front | fixed |
 | [B5130](b5130-an-ended-object-flickered.md) | after a keeper's restart, an ended object went from 404 to 200 and back | fixed |
-| [B5150](b5150-a-restore-into-a-folder-with-no-record.md) | `get --name` can mix two versions, with exit 0, in a folder that was moved or that an earlier release restored | **open** |
-| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` can remove an unmounted disk's files from the name, in a container or if the disk is above the source | **open** |
-| [B5152](b5152-a-mirror-misses-a-hidden-mapping.md) | `put --mirror` misses writes through `mmap` by another user or container, and can store a state that never existed | **open** |
+| [B5150](b5150-a-restore-into-a-folder-with-no-record.md) | `get --name` can mix two states, with exit 0, if an old version's files were moved into a restored folder, or have changed since | **partly fixed** |
+| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` in a container can remove an unmounted disk's files from the name, if the source has the same path on the disk as beneath it | **partly fixed** |
+| [B5152](b5152-a-mirror-misses-a-hidden-mapping.md) | `put --mirror` missed writes through `mmap` by another user or container, and could store a state that never existed | fixed |
 | [B5153](b5153-a-key-leaves-if-a-complete-omits-a-part.md) | a private key can be published through S3, if a large upload has a part in the middle of the key and is completed without it | **partly fixed** |
 | [B5154](b5154-a-permanent-put-names-an-end.md) | the answer to an S3 PUT could give an expiry date for an object that stays for good | fixed |
-| [B5155](b5155-a-dry-run-does-not-ask-for-room.md) | `put --dry-run` says "would store" of a file that the quota or the allowance will refuse | **open** |
+| [B5155](b5155-a-dry-run-does-not-ask-for-room.md) | `put --dry-run` said "would store" of a file that the quota or the allowance would refuse | fixed |
 | [B5160](b5160-revoking-a-successor-signed-no-checkpoint.md) | `operator revoke` of a successor's key signed no checkpoint, and exited 0 | fixed |
 | [B5161](b5161-a-host-that-was-off-never-found-new-keepers.md) | a host that was off while its keepers were replaced never joined again | fixed |
 | [B5162](b5162-a-late-keeper-lost-the-recovered-catalog-again.md) | a keeper that was restored after the others lost the recovered catalog again | fixed |
