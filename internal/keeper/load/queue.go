@@ -100,7 +100,14 @@ func (q *queue) stuck(now, wait time.Duration) bool {
 }
 
 // pressure is what the number of permits goes by.
-type pressure struct{ busy, overloaded, stuck bool }
+type pressure struct {
+	busy, overloaded, stuck bool
+	hosts                   int // the keeper's own
+}
+
+// hostsPerPermit leaves a busy keeper a quarter of a second for each challenge, as each host has one due every two seconds.
+// With fewer permits, proofs alone would give way, and moves would take the processor that they left.
+const hostsPerPermit = 8
 
 // resize adds permits while the keeper is waiting for hosts, and takes them away when answers are
 // waiting for the keeper. Those answers would delay its pings and its lease, and good hosts
@@ -115,7 +122,7 @@ func (q *queue) resize(p pressure) {
 	case p.overloaded || q.room < MinPermits:
 		q.room = MinPermits
 	case p.busy && !p.stuck:
-		q.room = max(min(q.room, usualPermits), q.room*3/4)
+		q.room = max(min(q.room, max(usualPermits, p.hosts/hostsPerPermit)), q.room*3/4)
 	case len(q.waiting)+len(q.last) > 0 || q.room < usualPermits:
 		q.room = min(maxPermits, q.room+q.room/8)
 	}
@@ -182,7 +189,7 @@ func (s *Service) Tick() {
 	if overloaded {
 		s.overloadedAt.Store(int64(now))
 	}
-	s.queue.resize(pressure{busy: busy, overloaded: overloaded, stuck: s.queue.stuck(now, s.Deadline.Beat())})
+	s.queue.resize(pressure{busy: busy, overloaded: overloaded, stuck: s.queue.stuck(now, s.Deadline.Beat()), hosts: len(s.View().Own)})
 	s.spacePolls(busy)
 	s.startNext()
 }

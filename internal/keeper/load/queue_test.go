@@ -6,11 +6,11 @@ import (
 )
 
 func TestRoomGrowsOnlyForALineAndShrinksUnderLoad(t *testing.T) {
-	d := queue{room: usualPermits}
+	d, hosts := queue{room: usualPermits}, 0
 	after := func(busy bool, want int) {
 		t.Helper()
 		for range 100 {
-			d.resize(pressure{busy: busy})
+			d.resize(pressure{busy: busy, hosts: hosts})
 		}
 		if d.room != want {
 			t.Errorf("room for %d, want %d", d.room, want)
@@ -19,6 +19,9 @@ func TestRoomGrowsOnlyForALineAndShrinksUnderLoad(t *testing.T) {
 	after(false, usualPermits)
 	d.add(0, Challenge{})
 	after(false, maxPermits)
+	hosts = 8000
+	after(true, 1000)
+	hosts = 100
 	after(true, usualPermits)
 }
 
