@@ -177,10 +177,14 @@ func (h *history) unfit(host string) record.Spans {
 func (h *history) keepersTime(s record.Span) time.Duration { return s.Minus(h.unordered).Length() }
 
 // keepersCalm reports whether no keeper was at fault during s, or just before.
-func (h *history) keepersCalm(s record.Span) bool {
-	return !slices.ContainsFunc(h.keepers, func(k string) bool {
-		return h.absent(k).Plus(h.under(k, record.Blind, record.NoWrites, record.Restarts)).Prolong(h.grace).Touches(s)
-	})
+func (h *history) keepersCalm(s record.Span) bool { return !h.keepersAtFault().Touches(s) }
+
+// keepersAtFault returns when some keeper was at fault, and a grace after each time.
+func (h *history) keepersAtFault() (spans record.Spans) {
+	for _, k := range h.keepers {
+		spans = spans.Plus(h.absent(k).Plus(h.under(k, record.Blind, record.NoWrites, record.Restarts)).Prolong(h.grace))
+	}
+	return spans
 }
 
 // undisturbed reports whether, throughout s, the keepers were calm and had no second copy.

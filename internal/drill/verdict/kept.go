@@ -20,13 +20,18 @@ type drop struct {
 	index   int
 }
 
-// drops leaves out a rebuilt slot that was lost to a crash or a failing disk before
+// drops returns those that needed a successor.
+func (h *history) drops() []drop {
+	return slices.DeleteFunc(h.dropsAndExpiries(), func(d drop) bool { return h.mayHaveExpired(d.placing, d.holding) })
+}
+
+// dropsAndExpiries leaves out a rebuilt slot that was lost to a crash or a failing disk before
 // it had settled, as its host may not have synced it yet.
-func (h *history) drops() (drops []drop) {
+func (h *history) dropsAndExpiries() (drops []drop) {
 	for _, p := range h.ackedPlacings() {
 		for i, holdings := range p.holdings {
 			for _, c := range holdings {
-				if c.went == never || c.destroyed || p.replacedBeforeAck(c) || h.liarPassedOver(p, c) || h.mayHaveExpired(p, c) {
+				if c.went == never || c.destroyed || p.replacedBeforeAck(c) || h.liarPassedOver(p, c) {
 					continue
 				}
 				if h.settled(p, c, c.went.From) || !h.under(c.host, record.Down, record.Full).Touches(c.perhaps()) {
@@ -276,7 +281,7 @@ func checkTrash(h *history, f *Finding) {
 	for _, g := range h.gaps() {
 		gaps[g.placing.group] = append(gaps[g.placing.group], g)
 	}
-	for _, d := range h.drops() {
+	for _, d := range h.dropsAndExpiries() {
 		f.Checked++
 		inTrash := stays[heldSlot{d.host, d.slot}]
 		gone, how := h.leftHost(d, inTrash), "destroyed"
@@ -287,6 +292,8 @@ func checkTrash(h *history, f *Finding) {
 		case told[d.shelf], h.cameBackAndExpired(d, gone):
 			continue
 		case h.leftTooSoon(d, gone):
+		case h.mayHaveExpired(d.placing, d.holding):
+			continue
 		case h.leftWhileNeeded(d, gone, gaps[d.group]):
 			how = "destroyed the last copy of"
 		case h.stayedTooLong(d.host, inTrash, gaps[d.group]):
@@ -323,7 +330,9 @@ func (h *history) leftTooSoon(d drop, gone record.Time) bool {
 		return false // It was rebuilt on a failing disk, so it may never have been synced.
 	}
 	least := week * h.run.Deadline
-	if h.under(d.host, record.Full).Prolong(h.grace).Touches(when) {
+	if h.mayHaveExpired(d.placing, d.holding) {
+		least = min(day*h.run.Deadline, d.slot.Term/7)
+	} else if h.under(d.host, record.Full).Prolong(h.grace).Touches(when) {
 		least = day * h.run.Deadline
 	}
 	return gone.Sub(d.went.From) < least && !h.hit(d.host, d.slot, when, record.Forgets, record.Erased, record.Rotted)

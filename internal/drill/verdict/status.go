@@ -118,8 +118,8 @@ func checkWarned(h *history, f *Finding) {
 		switch {
 		case len(late) > 0:
 			f.Checked++
-			if i := slices.IndexFunc(late, func(g gap) bool { return !h.warnsOf(r, g) }); i >= 0 && told.first(late[i]) {
-				f.violate(r.Span, "status did not warn of %s", h.tell(late[i]))
+			if g, found := h.firstUnwarned(r, late); found && told.first(g) {
+				f.violate(r.Span, "status did not warn of %s", h.tell(g))
 			}
 		case h.calm(record.Span{From: r.From.Add(-h.run.Deadline), To: r.To}, gaps):
 			if f.Checked++; r.Stalled || r.Untried || r.Untimed > 0 {
@@ -132,13 +132,23 @@ func checkWarned(h *history, f *Finding) {
 // warnsOf reports whether a report has a warning that covers a gap. One of files
 // that were given up covers only a file that has too few slots to repair.
 func (h *history) warnsOf(r record.Report, g gap) bool {
-	return len(r.Warnings) > 0 && (r.Stalled || r.AwaitsHosts || h.awaitsProbe(r, g) || h.untimed(r, g) || r.GivenUp > 0 && h.readableSlots(g.placing, r.Span) < h.run.K)
+	return len(r.Warnings) > 0 && (r.Stalled || r.AwaitsHosts || h.awaitsProbe(r, g) || r.GivenUp > 0 && h.readableSlots(g.placing, r.Span) < h.run.K)
 }
 
-// untimed reports whether a report warns of losses from before the keepers started, and a gap is such a loss:
-// it was open at some time when no keeper could work.
-func (h *history) untimed(r record.Report, g gap) bool {
-	return r.Untimed > 0 && h.unordered.Touches(record.Span{From: g.From, To: r.From})
+// firstUnwarned returns a gap that no warning covers. One of losses from before the keepers started covers
+// only as many shelves as it counts, and only those that lacked a slot at some time when no keeper could work.
+func (h *history) firstUnwarned(r record.Report, gaps []gap) (_ gap, found bool) {
+	untimed := map[seat]bool{}
+	for _, g := range gaps {
+		if h.warnsOf(r, g) {
+			continue
+		}
+		untimed[seat{g.placing.group, g.index}] = true
+		if len(r.Warnings) == 0 || len(untimed) > r.Untimed || !h.unordered.Touches(record.Span{From: g.From, To: r.From}) {
+			return g, true
+		}
+	}
+	return gap{}, false
 }
 
 // awaitsProbe reports whether a report warns of overdue complaints, and a gap's slot is on a

@@ -24,12 +24,17 @@ func (h *history) mayHaveExpired(p *placing, c *holding) bool {
 }
 
 // surelyEnded reports whether, by t, the keepers must have ended a temporary placing's group. That takes an eighth
-// over its term, and one more term if their dates are wrong. A lost catalog or a stolen key can begin it all again.
+// over its term, and one more term if their dates are wrong. Time in which a keeper was at fault does not count.
+// A lost catalog or a stolen key can begin it all again.
 func (h *history) surelyEnded(p *placing, t record.Time) bool {
 	since := record.Span{From: p.began, To: t}
 	unsure := func(r record.Report) bool { return r.Touches(since) && (r.Incomplete || r.AwaitsAdmin) }
-	meddled := func(f record.Fault) bool { return f.Has(record.Misled, record.Junk) && f.Covers(p.group) }
-	return p.term > 0 && p.acked != 0 && t > p.ends.Add(p.term*5/4+h.grace) && h.undisturbed(since) && !h.catalogLost(since) && !h.groupless.Touches(since) &&
+	meddled := func(f record.Fault) bool {
+		return f.Has(record.Misled, record.Junk) && f.Covers(p.group) || f.Has(record.Copied) && f.Widen(0, h.grace).Touches(since)
+	}
+	troubled := since.Length() - since.Minus(h.keepersAtFault().Plus(h.unordered)).Length()
+	shortOfHosts := since.Minus(h.groupless).Length() < h.keepersTime(since)
+	return p.term > 0 && p.acked != 0 && t > p.ends.Add(p.term*5/4+h.grace+troubled) && !h.catalogLost(since) && !shortOfHosts &&
 		!slices.ContainsFunc(h.Reports, unsure) && !slices.ContainsFunc(h.Faults, meddled)
 }
 
