@@ -8,7 +8,10 @@ Each was of that host's seats. [The runs](../standbys.md) had no entry here, unt
 With `--sim` at 5cc89b1e, seeds 3530202 and 3530205 gave 1.54 and 1.93 in the hour after that host began. The first had no outage in that hour.
 
 ## Cause
-It has not been traced. To find such a host takes two failed test reads, a grace apart, and its shelves then move over links that other repairs have filled.
+It is only partly traced. At f8d5595a seed 3530205 gave 1.72 again, at a deadline of 40 s, in 17 minutes of a busy machine.
+The starver was given up after 30 s, since that takes two failed test reads a grace apart. Of its 151 seats, 110 then moved within 19 s. Only three moved in the next 16 s, in which two other hosts were given up, and the last 38 in the 7 s after that.
+So finding it takes three quarters of the deadline, and even the first moves do not fit in the rest. Why the last ones waited was not found.
+In that run the swarm also took no stores from its fifth hour on, long before the starver began: 55 of 169 were acknowledged. That was not traced either.
 
 ## What was tried
 On fake time, one of eight hosts on fast links trickled the reads of ten files, with readers, with none, and just after two other hosts had stopped. Its seats had moved after 12 to 19 minutes, in six runs of six.
