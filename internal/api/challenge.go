@@ -48,7 +48,7 @@ type Answer struct {
 	ShortOfProcessor bool `cbor:"17,keyasint,omitempty"`
 	// Fingerprints has one for each slot, in answer to [Verify]. That of a lost slot is empty.
 	Fingerprints [][]byte `cbor:"4,keyasint,omitempty"`
-	// Temporary has the offsets of the proved slots that have a term, in answer to [Verify]. A temporary copy has the same
+	// Temporary has the offsets of the proved slots that have a term. A temporary copy has the same
 	// cells as a permanent one, so the proof of a small file does not tell them apart.
 	Temporary []int64 `cbor:"5,keyasint,omitempty"`
 }

@@ -70,7 +70,7 @@ func (h *Host) proveBy(ctx context.Context, from rpc.Caller, c api.Challenge, pr
 			proved[i] = stored
 			sh.Plan(stored.BodyAt(), stored.BodyAt()+stored.Entry.Layout().Body())
 		}
-		if err == nil && from.Role == identity.Operator && stored.Entry.Term.IsTemporary() {
+		if err == nil && stored.Entry.Term.IsTemporary() {
 			answer.Temporary = append(answer.Temporary, offset)
 		}
 	}

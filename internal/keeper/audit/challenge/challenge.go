@@ -139,6 +139,7 @@ type borrowedAnswer struct {
 	Proofs      []codec.Borrowed `cbor:"1,keyasint"`
 	List        codec.Borrowed   `cbor:"2,keyasint"`
 	Fingerprint codec.Borrowed   `cbor:"3,keyasint"`
+	Temporary   []int64          `cbor:"5,keyasint"`
 
 	ShortOfProcessor bool `cbor:"17,keyasint"`
 }
@@ -176,13 +177,25 @@ func (q Question) check(asked api.Challenge, reply borrowedAnswer) (Answer, erro
 	}
 	var a Answer
 	if asked.Form == slot.Full {
-		a = q.checkFull(reply.Proofs)
+		a = q.checkFull(q.proofsIn(reply))
 	} else {
-		a = q.checkAbridged(reply.Proofs, asked.Form)
+		a = q.checkAbridged(q.proofsIn(reply), asked.Form)
 	}
 	a.Fingerprint, a.ShortOfProcessor = slices.Clone(reply.Fingerprint), reply.ShortOfProcessor
 	a.List = q.checkList(asked, reply.List)
 	return a, nil
+}
+
+// proofsIn empties the proof of each slot that is listed as permanent, and that its host says has a term.
+// A small temporary slot has the proofs of its permanent twin, which a false list may name in its place.
+func (q Question) proofsIn(reply borrowedAnswer) []codec.Borrowed {
+	temporary := reply.Temporary[:min(len(reply.Temporary), len(q.Places))] // A liar's list may be long.
+	for i, p := range q.Places {
+		if !p.Entry.Term.IsTemporary() && slices.Contains(temporary, p.Offset) {
+			reply.Proofs[i] = nil
+		}
+	}
+	return reply.Proofs
 }
 
 func (q Question) checkList(asked api.Challenge, proof []byte) (outcome judge.Outcome) {

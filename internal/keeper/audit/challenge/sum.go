@@ -120,7 +120,7 @@ func (q Question) checkSum(asked api.SumChallenge, reply borrowedSumAnswer) Answ
 	key, err := q.Sums.Secret.Key(q.Shelf.Group, q.Places[0].Entry.Code)
 	if err != nil || key.Check(summed, q.Shelf.Index, q.Seed, reply.Sum) != nil {
 		return Answer{Slots: judge.Void, WrongSum: true}
-	} else if rest.checkAbridged(reply.Rest.Proofs, slot.WithHead).Slots != judge.Passed {
+	} else if rest.checkAbridged(rest.proofsIn(reply.Rest), slot.WithHead).Slots != judge.Passed {
 		return void
 	}
 	return Answer{Slots: judge.Passed, List: q.checkList(asked.Challenge, reply.Rest.List), Summed: len(summed)}

@@ -1,14 +1,15 @@
 package terms_test
 
 import (
-	"errors"
 	"testing"
+	"time"
 
-	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -19,14 +20,15 @@ func TestATemporarySlotAnswersNoKeepersChallengeOfItsPermanentTwin(t *testing.T)
 		storeTwin(s, f, twinTerm)
 		permanent, _ := s.Encode(f.Data)
 		at := s.Whereabouts(f).Locations[0]
-		source, offset := at.Sources[0], at.Place.Offset
-		c := api.Challenge{Shelf: group.ShelfID{Group: at.Group, Index: source.Index}, Seed: slot.Seed{1}, Offsets: []int64{offset}}
-		answer, err := rig.AskAsKeeper(s, api.Prove, s.HostOf(source.Peer), c)
-		s.Must(err)
-		var passes error
-		if slot.Check(permanent, source.Index, c.Seed, offset, answer.Proofs[0]) == nil && len(answer.Temporary) == 0 {
-			passes = errors.New("the proof holds for the permanent file, and the answer does not say that the slot has a term")
+		source, challenger, keeper := at.Sources[0], challenge.New(time.Hour), rpctest.Client(t, s.Keeper.Self)
+		for entry, want := range map[slot.Entry]judge.Outcome{at.Place.Entry: judge.Passed, permanent: judge.Admitted} {
+			for round := range 20 { // Routine proofs are abridged, in either of two forms.
+				q := challenge.NewQuestion(source.Peer, group.ShelfID{Group: at.Group, Index: source.Index}, group.List{{Offset: at.Place.Offset, Entry: entry}})
+				q.Routine = round > 0
+				if a, err := challenger.Ask(t.Context(), keeper, q); err != nil || a.Slots != want {
+					t.Fatalf("listed with the term %v, the slot gives %v and not %v: %v", entry.Term, a.Slots, want, err)
+				}
+			}
 		}
-		knownbug.Shows(t, "B5180", passes)
 	})
 }
