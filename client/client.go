@@ -111,7 +111,8 @@ func WithPartsAhead() Option { return func(o *options) { o.PartsAhead = true } }
 // are remembered beside the config, in a file of the same name
 // with ".keepers" added, if that can be written. The roots that [Client.Stat]
 // need not read again go in one with ".roots" added. One with ".marks" added records how far the keepers' catalog had come at the last
-// store or read of a name, so that keepers which have gone back to a backup answer [Unavailable], and never [NotFound] or with an old version.
+// store or read, so that keepers which have gone back to a backup answer [Unavailable], and never [NotFound] or with an old version.
+// If that one cannot be written, it goes in the user's state folder, which is ~/.local/state/holdfast by default.
 func Open(configPath string, opts ...Option) (*Client, error) {
 	cfg, err := config.LoadClient(configPath)
 	if err != nil {

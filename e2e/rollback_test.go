@@ -23,6 +23,9 @@ func TestAClientThatWasToldYesIsNotToldNeverAfterARollback(t *testing.T) {
 	check(t, err)
 	alice, stranger := operator{t, filepath.Join(root, "alice.toml")}, operator{t, filepath.Join(root, "stranger.toml")}
 	check(t, errors.Join(os.WriteFile(alice.config, config, 0o600), os.WriteFile(stranger.config, config, 0o600)))
+	// The reader cannot write its marks beside its config. A folder in their place stops even root.
+	reader := operator{t, filepath.Join(root, "reader.toml")}
+	check(t, errors.Join(os.WriteFile(reader.config, config, 0o600), os.Mkdir(reader.config+".marks", 0o700)))
 	startKeeper := func(flags ...string) func() { return start(t, "keeper", filepath.Join(admin, "keeper-1"), flags...) }
 	startHosts := func() func() {
 		return start(t, "host", filepath.Join(nodes, "hosts"), "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "4")
@@ -52,12 +55,14 @@ func TestAClientThatWasToldYesIsNotToldNeverAfterARollback(t *testing.T) {
 	await(alice, done, "put", "--name", "n", fileTree{"b": "in version 2"}.write(t))
 	file := someFiles(55, 1000)[0]
 	alice.put(file)
+	want(t, done, "get", file.CID, "--config", reader.config)
 	stopKeeper()
 	stopHosts()
 	check(t, errors.Join(os.RemoveAll(nodes), os.Rename(backup, nodes)))
 
 	stopKeeper, _ = startKeeper(), startHosts()
 	await(stranger, notFound, "stat", file.CID) // The keeper is sure again. For a reader that knows nothing, that is the limit.
+	want(t, unavailable, "stat", file.CID, "--config", reader.config)
 	for _, args := range [][]string{{"stat", file.CID}, {"get", "--timeout", "1s", file.CID}, {"ls", "n"}, {"put", "--timeout", "2s", "--name", "n", fileTree{"c": "refused"}.write(t)}} {
 		want(t, unavailable, append(args, "--config", alice.config)...)
 	}

@@ -8,7 +8,7 @@ import (
 // MaxClientMarks is the most that a client keeps. It needs more than one only while catalogs disagree, or keepers answer it at once.
 const MaxClientMarks = 8
 
-// ClientMark is a moment at which a catalog had what a client was told: that a file was stored, or a name's head.
+// ClientMark is a moment at which a catalog had what a client was told: that a file was stored or is there, or a name's head.
 // A catalog that lacks it denies that client nothing, and gives it no head, until a loss has been counted.
 //
 // It needs no signature, since it changes only the answers to the client that shows it.

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -71,6 +73,22 @@ func RootsFile(configPath string) string { return configPath + ".roots" }
 
 // MarksFile holds the marks that keepers have given a client.
 func MarksFile(configPath string) string { return configPath + ".marks" }
+
+// SpareMarksFile takes the place of [MarksFile] while that cannot be written.
+func SpareMarksFile(configPath string, network identity.Network) string {
+	if abs, err := filepath.Abs(configPath); err == nil {
+		configPath = abs
+	}
+	sum := sha256.Sum256([]byte(configPath))
+	return filepath.Join(StateDir(), "marks", fmt.Sprintf("%s-%x.marks", network.Short(), sum[:8]))
+}
+
+// StateDir returns the state folder that systemd gives a service, or else the user's.
+func StateDir() string {
+	home, _ := os.UserHomeDir()
+	user := cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(cmp.Or(home, "/"), ".local", "state"))
+	return filepath.SplitList(cmp.Or(os.Getenv("STATE_DIRECTORY"), filepath.Join(user, "holdfast")))[0]
+}
 
 // ClientFiles returns a config and the files that a client keeps beside it, by the name given and by each that links lead to.
 func ClientFiles(configPath string) (files []string) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,11 +125,7 @@ func missingDisk(dir string, mounts disk.Mounts) (point, record string) {
 	return "", ""
 }
 
-// mountsOf returns the records of the disks that a network's nodes use on this machine. The notes
-// lie in the state folder that systemd gives a service, or else in the user's.
+// mountsOf returns the records of the disks that a network's nodes use on this machine.
 func mountsOf(network identity.Network) disk.Mounts {
-	home, _ := os.UserHomeDir()
-	user := cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(cmp.Or(home, "/"), ".local", "state"))
-	state := cmp.Or(os.Getenv("STATE_DIRECTORY"), filepath.Join(user, "holdfast"))
-	return disk.Mounts{Table: "/etc/fstab", Notes: filepath.Join(filepath.SplitList(state)[0], "disks", network.Short())}
+	return disk.Mounts{Table: "/etc/fstab", Notes: filepath.Join(config.StateDir(), "disks", network.Short())}
 }

@@ -1,4 +1,4 @@
-// Package marks keeps the marks that keepers give a client with each commit and head, and shows them with each call to a keeper.
+// Package marks keeps the marks that keepers give a client with each commit, look-up and head, and shows them with each call to a keeper.
 // So a catalog that has gone back to a backup unnoticed tells that client "unavailable", and not "never": see [api.ClientMark].
 package marks
 
@@ -18,7 +18,7 @@ import (
 // saveAfter is how long a new mark waits to be saved, so that many stores share one write and none waits for it.
 const saveAfter = time.Second
 
-// Jar keeps the marks in memory, and in a file beside the config if that can be written. It is safe for concurrent use.
+// Jar keeps the marks in memory, and in the first of its files that can be written. It is safe for concurrent use.
 type Jar struct {
 	trust      *identity.Trust
 	configured []rpc.Peer // keepers, which a config may name without a set
@@ -28,8 +28,8 @@ type Jar struct {
 	timer *time.Timer      // set while a change is unsaved
 
 	saving sync.Mutex
-	path   string           // empty without a config file
-	saved  []api.ClientMark // what the file had when this client last read or wrote it
+	paths  []string         // none without a config file
+	saved  []api.ClientMark // what the files had when this client last read or wrote them
 }
 
 // savedMarks is the file. It names its network, since a config may be replaced by that of another.
@@ -43,9 +43,9 @@ func New(trust *identity.Trust, keepers []rpc.Peer) *Jar {
 	return &Jar{trust: trust, configured: keepers}
 }
 
-// Open gives the jar its file. It comes before any call.
-func (j *Jar) Open(path string) {
-	j.path = path
+// Open gives the jar its files. It comes before any call.
+func (j *Jar) Open(paths ...string) {
+	j.paths = paths
 	j.saved = j.load()
 	j.marks = j.saved
 }
@@ -70,7 +70,7 @@ func (j *Jar) Receive(from rpc.Peer, decode func(any) error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.marks = withMark(without(j.marks, given.Replaces), given.Mark)
-	if j.path != "" && j.timer == nil {
+	if len(j.paths) > 0 && j.timer == nil {
 		j.timer = time.AfterFunc(saveAfter, j.Flush)
 	}
 }
@@ -109,23 +109,35 @@ func (j *Jar) Flush() {
 	}
 	marks := j.marks
 	j.mu.Unlock()
-	if j.saved = found; j.write(marks) == nil { // The config's folder may well be read-only.
-		j.saved = marks
+	j.saved = found
+	for i, path := range j.paths {
+		if j.write(path, marks) == nil { // The config's folder may well be read-only.
+			j.saved = marks
+			for _, other := range j.paths[i+1:] {
+				os.Remove(other)
+			}
+			return
+		}
 	}
 }
 
-// load returns nothing for a file that is missing or damaged.
-func (j *Jar) load() []api.ClientMark {
-	var file savedMarks
-	if raw, err := os.ReadFile(j.path); err != nil || codec.Unmarshal(raw, &file) != nil || file.Network != j.trust.Network() {
-		return nil
+// load passes over a file that is missing or damaged.
+func (j *Jar) load() (marks []api.ClientMark) {
+	for _, path := range j.paths {
+		var file savedMarks
+		if raw, err := os.ReadFile(path); err == nil && codec.Unmarshal(raw, &file) == nil && file.Network == j.trust.Network() {
+			marks = append(without(file.Marks, marks), marks...) // A later file is in use only if the earlier ones are stale.
+		}
 	}
-	return file.Marks[:min(len(file.Marks), api.MaxClientMarks)]
+	return marks[:min(len(marks), api.MaxClientMarks)]
 }
 
 // write does not sync, which would slow every short command. A client that loses the file is like one that has stored nothing.
-func (j *Jar) write(marks []api.ClientMark) error {
-	f, err := os.CreateTemp(filepath.Dir(j.path), "."+filepath.Base(j.path)+"-*")
+func (j *Jar) write(path string, marks []api.ClientMark) error {
+	if path != j.paths[0] {
+		_ = os.MkdirAll(filepath.Dir(path), 0o700) // The next step fails too.
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
 	}
@@ -134,7 +146,7 @@ func (j *Jar) write(marks []api.ClientMark) error {
 		err = closeErr
 	}
 	if err == nil {
-		err = os.Rename(f.Name(), j.path)
+		err = os.Rename(f.Name(), path)
 	}
 	if err != nil {
 		os.Remove(f.Name())

@@ -23,9 +23,9 @@ func mark(generation uint64, revision int64) api.ClientMark {
 	return api.ClientMark{Mark: group.Mark{Generation: generation, Revision: revision}, Keeper: keeper.ID}
 }
 
-func open(network byte, path string) *Jar {
+func open(network byte, paths ...string) *Jar {
 	j := New(identity.NewTrust(networks[network]), []rpc.Peer{keeper})
-	j.Open(path)
+	j.Open(paths...)
 	return j
 }
 
@@ -75,7 +75,7 @@ func TestAFileThatIsDamagedOrOfAnotherNetworkIsIgnored(t *testing.T) {
 }
 
 func TestAFloodOfMarksLeavesTheOldest(t *testing.T) {
-	j := open(1, "")
+	j := open(1)
 	for generation := range uint64(100) {
 		give(j, mark(generation, 1))
 	}
@@ -85,7 +85,27 @@ func TestAFloodOfMarksLeavesTheOldest(t *testing.T) {
 }
 
 func TestAHostIsShownNoMarks(t *testing.T) {
-	if cookie := open(1, "").Cookie(rpc.Peer{ID: identity.ID{2}}); cookie != nil {
+	if cookie := open(1).Cookie(rpc.Peer{ID: identity.ID{2}}); cookie != nil {
 		t.Error(cookie)
 	}
+}
+
+func TestMarksGoInTheNextFileWhileTheFirstCannotBeWritten(t *testing.T) {
+	first, next := filepath.Join(t.TempDir(), "marks"), filepath.Join(t.TempDir(), "state", "marks")
+	if err := os.Mkdir(first, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	j := open(1, first, next)
+	give(j, mark(1, 1))
+	j.Flush()
+	want(t, open(1, first, next), mark(1, 1))
+
+	if err := os.Remove(first); err != nil {
+		t.Fatal(err)
+	}
+	j = open(1, first, next)
+	give(j, mark(2, 1))
+	j.Flush()
+	want(t, open(1, first), mark(1, 1), mark(2, 1))
+	want(t, open(1, next))
 }

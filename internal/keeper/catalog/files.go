@@ -30,6 +30,21 @@ func (c *Catalog) Find(cid slot.ContentID) []Found {
 	return OldestFirst(found)
 }
 
+// ListedBy returns a revision by which each of some places had been committed. It leaves out later writes where it can:
+// witnesses are told at once only of commits, so a change of members may drop any other write unnoticed.
+func (c *Catalog) ListedBy(found []Found) (revision int64) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, f := range found {
+		rec := c.state.group(f.Group)
+		if rec.value == nil || rec.value.Stage == group.Open {
+			return c.state.listedAt
+		}
+		revision = max(revision, rec.revision)
+	}
+	return min(revision, c.state.listedAt)
+}
+
 func (c *Catalog) lists(id group.ID, p group.Place) bool {
 	list, _ := c.Places(id)
 	return list.Has(p)

@@ -21,6 +21,8 @@ type state struct {
 	// revision is that of the latest record. Keepers coming, going and reporting
 	// progress do not count, so it follows from the keys alone, however they were loaded.
 	revision int64
+	// listedAt is no earlier than the last write that gave a group a file. It is that very write, if the mirror saw it come.
+	listedAt int64
 	damaged  map[string]int64 // the keys that fail their checksums, with their revisions
 
 	// Only temporary groups are ever deleted. A group is known in here by its
@@ -174,6 +176,7 @@ func (s *state) applyOne(ch change, n *news) error {
 	case kind == kindEntries && len(name) > groupID:
 		list, err := group.DecodeList(ch.value)
 		s.entries.add(group.ID([]byte(name)), list)
+		s.listedAt = max(s.listedAt, ch.revision)
 		return err
 	case kind == kindGroup:
 		return decode(ch, func(v versioned[group.Record]) {
@@ -305,7 +308,9 @@ func takePosition[Row any](table *[]Row, gaps *[]uint32, blank Row) (at uint32) 
 
 func (s *state) replaceGroup(at uint32, v versioned[*group.Record]) {
 	old, rec := s.groups[at].value, v.value
-	s.groups[at] = v
+	if s.groups[at] = v; rec.Contents.Files > len(s.entries.lists[rec.ID]) && rec.Contents != old.Contents {
+		s.listedAt = max(s.listedAt, v.revision)
+	}
 	s.reseat(at, old, rec)
 	s.countExtraSources(old, -1)
 	s.countExtraSources(rec, +1)

@@ -65,6 +65,7 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 	}
 	knowsAll := req.Fresh && judged().KnowsAll && !(missed && s.mayLackForgottenFiles())
 	onHosts := s.askHosts(ctx, v, doubtful)
+	s.giveMarkOf(ctx, slices.Concat(found...))
 	for i := range reply {
 		reply[i].Incomplete, reply[i].KnowsAll = v.Phase != view.Complete, knowsAll
 		for _, c := range s.healthiestFirst(v, found[i]) {
@@ -77,6 +78,14 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 		reply[i].Locations = withClaims(reply[i].Locations, onHosts[req.CIDs[i]])
 	}
 	return reply, nil
+}
+
+// giveMarkOf has a reader remember that this catalog had some files, so that no backup of it denies them to that reader.
+// Only a catalog that is believed gives it, or a stray copy of a keeper could stop its readers' names at the true keepers.
+func (s *Service) giveMarkOf(ctx context.Context, found []catalog.Found) {
+	if revision, g := s.Catalog.ListedBy(found), s.Catalog.Generation(); revision > 0 && s.IsBelieved(g) {
+		s.GiveMark(ctx, group.Mark{Generation: g.Number, Revision: revision})
+	}
 }
 
 // mayLackForgottenFiles reports whether the catalog was lost, and a host has since shown more unlisted files than it has room for.

@@ -65,6 +65,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		}
 		c = copies[i]
 	}
+	s.giveMarkOf(ctx, []catalog.Found{{Group: c.record.ID, Place: c.place}})
 	code := c.record.Code
 	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, Root: c.place.Entry.Root, Kind: c.place.Entry.Kind, Term: c.place.Entry.Term}
 	report.Left = s.leftOf(v, c.place.Entry)

@@ -2,9 +2,13 @@
 package witnesses_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 )
 
-func TestMain(m *testing.M) { rig.RunOnFakeTime(m) }
+func TestMain(m *testing.M) {
+	os.Setenv("XDG_STATE_HOME", os.DevNull) // A client that cannot write beside its config must not write in the user's folder.
+	rig.RunOnFakeTime(m)
+}
