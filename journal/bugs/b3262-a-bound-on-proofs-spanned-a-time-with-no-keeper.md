@@ -1,6 +1,6 @@
-# B3262: if the keepers' clocks are put back while all are down, `stat` can say `held` of slots that have long had no proof
+# B3262: if the keepers' clocks are put back while all are down, `stat` could say `held` of slots that have long had no proof
 
-Status: partly fixed. Effect: misleading.
+Status: fixed.
 
 ## How it showed
 A model that had not written [B2133](b2133-another-keepers-clock-dated-proofs.md)'s fix ran three keepers of the build that `check/wrong-clocks` makes. It killed them and one host, and started the keepers 30 s later.
@@ -13,9 +13,12 @@ Keepers that start take from the catalog the date through which all was proved, 
 `stat` gives no bound that lies before the keepers' unbroken run (`slotsOf` in `lookup/stat.go`). A later one rests only on proofs within that run, which steady clocks have timed.
 To distrust only a date that is still to come would miss a clock that was put back by less than the downtime.
 
+At first `held` still went by the saved date. Now `stat` challenges each held slot whose last proof may lie before that run (`proveUntimed`). One that passes has a last proof of now, and any other is `suspect`.
+To call them all `suspect` unasked would make every file `unavailable` for a proof period after each restart of a lone keeper. The figures of `status` are [B175](b175-a-wrong-clock-hides-an-old-loss.md).
+
 ## Cost
-For about a proof period after all keepers start, a slot whose proof none of them saw has neither `last_proof` nor `proved_after`.
-Whether such a slot is `held` or `suspect` still goes by the saved date. So with such a clock, a host that answers keeps `held` until its turn, which is within a period.
+For about a proof period after all keepers start, a `stat` costs up to n challenges, and waits up to 7.5 s for a holder that does not answer. A holder that is slower than that is `suspect` meanwhile.
+A keeper has at most four such challenges open to one host, so a flood of `stat` can make others' slots `suspect` in that period, and their files `unavailable`. Reads do not depend on it.
 
 ## Two runs on overloaded cores
 The same steps were run eight times with the fix. Two, on overloaded cores, gave four and two dates within a node's downtime, among thousands. The script allowed 0.3 s, and did not log by how much they were out.
@@ -33,7 +36,4 @@ The first script's logs cannot show that its six dates were these. It is not men
 ## Tests
 `TestStatBoundsNoProofTooLateAfterAClockIsPutBackWithNoKeeper` in `keeper/tests/reads`. `TestStatInventsNoLastProofWhenTheKeeperThatCheckedItHasRestarted` asked for a bound after a restart, and now asks for none.
 
-Expected failure, for the state that still goes by the saved date: `TestASlotWithNoProofForHoursIsNotHeldIfAClockIsPutBackWithNoKeeper` in `keeper/tests/status`.
-
-## Known issue
-It lasts for a proof period after the keepers start. Such a slot shows no last proof, and `holdfast verify` checks it at once.
+`TestASlotWithNoProofForHoursIsNotHeldIfAClockIsPutBackWithNoKeeper` in `keeper/tests/status` tests the state. The rig of `keeper/lookup`, whose holders answer no challenge, now stands for keepers that have run for a day.

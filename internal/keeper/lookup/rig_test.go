@@ -2,9 +2,11 @@ package lookup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -26,7 +28,9 @@ func serviceOn(s *keepertest.Swarm) *Service {
 func newRig(t *testing.T) rig {
 	s := keepertest.OneGroup(t)
 	s.EditView(func(v *view.View) { v.Session, _ = s.Base.Catalog.Session() })
-	return rig{serviceOn(s), s}
+	k := rig{serviceOn(s), s}
+	k.LearnAges(node.Ages{node.WatchBegan: 24 * time.Hour}) // Its holders answer no challenge, which a keeper that has just started would send.
+	return k
 }
 
 var check = nodetest.Check

@@ -6,6 +6,8 @@ package lookup
 import (
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -25,6 +27,9 @@ type Service struct {
 	repair  Repair
 
 	asking chan struct{} // full while hosts are being asked
+	// proving bounds the challenges that strangers can bring about with stat. It goes by the
+	// host's number, so that a host that stalls holds up few others.
+	proving [256]*semaphore.Weighted
 }
 
 // Deps are the services that this one calls.
@@ -48,11 +53,15 @@ type Repair interface {
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, deps Deps) *Service {
-	return &Service{
+	s := &Service{
 		Node:   n,
 		groups: deps.Groups, members: deps.Members, intake: deps.Intake, repair: deps.Repair,
 		asking: make(chan struct{}, 1),
 	}
+	for i := range s.proving {
+		s.proving[i] = semaphore.NewWeighted(4)
+	}
+	return s
 }
 
 // Register has a server answer this service's calls.

@@ -148,6 +148,7 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 		}
 	}
 	states := s.slotStates(ctx, v, c)
+	s.proveUntimed(ctx, v, c, states, proved)
 	for i, peer := range s.PeersOf(c.record) {
 		state, after := states[i], time.Time{}
 		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record)
@@ -190,16 +191,43 @@ func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []stri
 			states[i] = view.Suspect
 			return
 		}
-		better := c.stateIfProved(v, i, file)
-		if better == states[i] {
-			return
-		}
-		q := challenge.NewQuestion(v.Host(c.record.Seats[i].Host).Record.Peer, group.ShelfID{Group: c.record.ID, Index: i}, group.List{c.place})
-		if a, err := s.Challenger.Ask(ctx, s.Client, q); err == nil && a.Slots == judge.Passed {
+		if better := c.stateIfProved(v, i, file); better != states[i] && s.passes(ctx, v.Host(c.record.Seats[i].Host).Record.Peer, c, i) {
 			states[i] = better
 		}
 	})
 	return states
+}
+
+// proveUntimed challenges the held slots whose last proofs may be from before a time with no keeper. Only wall clocks have
+// measured that, so such a proof may be of any age. A slot that passes has a proof now, and any other is suspect.
+func (s *Service) proveUntimed(ctx context.Context, v *view.View, c copyOf, states []string, proved []time.Time) {
+	var untimed []int
+	for i, seat := range c.record.Seats {
+		since := s.provedSince(v.Host(seat.Host), c.record)
+		if states[i] == view.Held && proved[i].IsZero() && !since.IsZero() && time.Since(since) > s.WatchedFor() {
+			untimed, states[i] = append(untimed, i), view.Suspect
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
+	defer cancel()
+	task.Each(len(untimed), func(n int) {
+		i := untimed[n]
+		holder := v.Host(c.record.Seats[i].Host)
+		room := s.proving[int(holder.Num)%len(s.proving)]
+		if room.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer room.Release(1)
+		if s.passes(ctx, holder.Record.Peer, c, i) {
+			states[i], proved[i] = view.Held, time.Now().Truncate(time.Millisecond).UTC()
+		}
+	})
+}
+
+// passes reports whether a host answers a challenge for one of a copy's slots with a sound proof.
+func (s *Service) passes(ctx context.Context, host rpc.Peer, c copyOf, index int) bool {
+	a, err := s.Challenger.Ask(ctx, s.Client, challenge.NewQuestion(host, group.ShelfID{Group: c.record.ID, Index: index}, group.List{c.place}))
+	return err == nil && a.Slots == judge.Passed
 }
 
 // spareMayHave reports whether a shelf with no seat passes a challenge for one of a copy's slots, or its host is silent and within its grace.
@@ -209,8 +237,7 @@ func (s *Service) spareMayHave(ctx context.Context, v *view.View, c copyOf, inde
 		if h, _ := s.Catalog.Host(num); !known || spare.Silent && view.HolderOf(h).Presence != seats.Gone {
 			return known
 		}
-		a, err := s.Challenger.Ask(ctx, s.Client, challenge.NewQuestion(spare.Peer, group.ShelfID{Group: c.record.ID, Index: index}, group.List{c.place}))
-		return err == nil && a.Slots == judge.Passed
+		return s.passes(ctx, spare.Peer, c, index)
 	})
 }
 

@@ -22,8 +22,8 @@ const (
 	agesFile = "ages"
 	// maxAges keeps the file under 20 KiB. Reports go by the oldest.
 	maxAges = 1024
-	// watchBegan is timed like a date, and told to other keepers, but never saved.
-	watchBegan = -1
+	// WatchBegan is timed like a date, and told to other keepers, but never saved.
+	WatchBegan = -1
 )
 
 // knownDates is safe for concurrent use.
@@ -51,7 +51,7 @@ func (n *Node) KnownFor(unixMS int64) (known time.Duration) {
 }
 
 // WatchedFor returns for how long some keeper has been running without a break, and asking this.
-func (n *Node) WatchedFor() time.Duration { return n.KnownFor(watchBegan) }
+func (n *Node) WatchedFor() time.Duration { return n.KnownFor(WatchBegan) }
 
 // Age returns the time since a date that any keeper may have written. It grows even if that keeper's clock was ahead.
 func (n *Node) Age(unixMS int64) time.Duration {
@@ -94,7 +94,7 @@ func (n *Node) SaveAges() error {
 	d.asked, d.saved = Ages{}, ages
 	d.mu.Unlock()
 	ages = maps.Clone(ages)
-	if delete(ages, watchBegan); len(ages) == 0 {
+	if delete(ages, WatchBegan); len(ages) == 0 {
 		return nil
 	}
 	return disk.WriteFile(n.Files(), agesFile, codec.MustMarshal(ages))

@@ -1,9 +1,8 @@
 package status_test
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -54,23 +54,29 @@ func TestASlotWithNoProofForHoursIsNotHeldIfAClockIsPutBackWithNoKeeper(t *testi
 		for i := range files { // A host's shelves take turns.
 			files[i] = s.Put(rig.OwnGroup)
 		}
+		emptied := s.Hosts[0] // Only a challenge will show its loss.
+		front := s.PutFrontOn(emptied)
 		time.Sleep(s.Deadline.Grace())
 		const key = "p" // the time through which all was proved
 		etcd := s.StandIn.Client(simtest.Sockets(t, simtest.Loopback))
 		_, err := etcd.Txn(t.Context()).Then(clientv3.OpPut(key, catalog.WithChecksum(key, codec.MustMarshal(time.Now().Add(downtime).UnixMilli())))).Commit()
 		s.Must(err)
 		s.Keeper.Stop()
+		api.Prove.Handle(front.Server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) {
+			return api.Answer{}, rpc.Errorf(rpc.Unavailable, "the disk is gone")
+		})
 		time.Sleep(downtime)
+		started := time.Now()
 		s.Start(s.Keeper)
 		s.AwaitGoodHosts()
-		var flattered error
 		for _, f := range files {
 			var report client.FileReport
 			s.Await("a report", func() bool { report, _ = s.Client.Stat(t.Context(), f.Cid); return len(report.Slots) > 0 })
-			if slices.ContainsFunc(report.Slots, func(r api.SlotReport) bool { return r.State == "held" && r.LastProof.IsZero() }) {
-				flattered = errors.New("a slot is held, and its last proof was two hours ago")
+			for _, r := range report.Slots {
+				if held := r.State == "held"; held == (r.Host == emptied.Self.ID()) || held && r.LastProof.Before(started) {
+					t.Errorf("host %v lost its shelves hours ago, and a slot is %+v", emptied.Self.ID().Short(), r)
+				}
 			}
 		}
-		knownbug.Shows(t, "B3262", flattered)
 	})
 }
