@@ -36,6 +36,20 @@ It takes six failed reads in a row, which is up to two deadlines, and an accompl
 
 `stat` also asks each holder when it last read its slot, and could withhold `whole` if one does not answer. That was not built: it waits only two seconds, and a host can answer it and serve no read.
 
+## An attempt: `stat` reads for itself
+We had the client read one stripe from each holder of a `whole` file, and call a slot `suspect` if that failed ([the patch](../unmerged/b172-attempt.patch)). Under 2-of-4, three holders then withheld a file of 4 MiB from all but keepers.
+If they refused every read, `stat` no longer said `whole`. If they served reads of one stripe and no longer ones, it said `whole` and `get` failed, in three runs of three.
+It also costs each `stat` n blocks, and would say `repairing` for good to a reader that cannot reach one honest holder. It was not kept. It would catch a plain firewall, which the keepers miss only if other hosts cover for it.
+
+## Why no check can end it
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+*The seat.* In world A the host serves only keepers, k−1 of the group's other hosts lie for it, and the other n−k truly report that it failed them. In world B it is honest, those n−k lie, and the k−1 tell the truth.
+The keeper reads the same bytes and hears the same reports in both. Hosts from outside the group change nothing, as keys are free and the host may serve whom it likes. P8 and P33 forbid taking the seat in B, so it stays in A.
+
+*The word `whole`.* Take any check, up to a read of the whole file by the very reader that asks. In world A the host serves it, and refuses the next read. In world B it serves both. All that anyone has seen is the same when `stat` answers.
+So `whole` can say that the slots exist, and never that a hostile host will serve them. P3 bounds the harm: it takes over n−k such hosts to fail a read.
+
 ## Tests
 `TestASlotIsNotHeldWhileStatusWarnsThatNobodyCanReadFromItsHost` in `internal/keeper/lookup`.
 In `internal/keeper/tests/proofs`, `TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat`, whose case with an accomplice is an expected failure, and `TestLiarsWithAllOfAGroupsSpareSeatsCannotEvictAnHonestHost`.

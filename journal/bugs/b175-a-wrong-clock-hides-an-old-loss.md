@@ -45,8 +45,16 @@ The author of the saved times restarted a lone keeper on real processes, with it
 Another model ran three keepers with right clocks, one of them of the previous release. A loss kept its age through a spoiled file of ages and a restart of all three, and a later loss began at zero.
 
 ## What is left
-`oldest_loss_seconds` is still short after [time with no keeper](#time-with-no-keeper). Keepers alone cannot know better, but hosts that ran throughout have timed their absence. To ask them has not been tried.
+`oldest_loss_seconds` is still short after [time with no keeper](#time-with-no-keeper). So is the age of the oldest unproved slot, for a proof period. `stat` does not go by that ([B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md)).
 Expected failure: `TestALossKeepsItsAgeIfAClockIsPutBackWithNoKeeper` in `keeper/tests/status`.
+
+## An attempt: ask the hosts
+A host knows when it was last pinged, so we had it say for how long it was not, and keepers add the least such time to the ages that they had saved ([the patch](../unmerged/b175-attempt.patch)).
+With honest hosts the figure was right in three runs of three, also if they had restarted, since they save the date by their own clocks. With one host that said a nanosecond, a loss of over 200 s was 25 s old again, in three of three.
+To take the greatest instead would let any stranger, or one host that had been cut off for a week, set the figure. It was not kept. A median by seats would resist both, and has not been tried.
+
+No rule mends every case. Let the hosts go down with the keepers, and their clocks be put back too, as on one machine or with one bad time server. Every disk and clock is then as after a shorter downtime with right clocks, in which the smaller figure is the true one.
+That argument covers only this case, and nobody else has checked it.
 
 ## Known issue
 Alert on the warnings of `status`, and not on that figure alone.

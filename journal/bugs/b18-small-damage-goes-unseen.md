@@ -57,6 +57,14 @@ would still take 28 days to cover a slot of 4 MiB. A file is lost only if the sa
 The risk is also small. At the target, churn rebuilds a seat of each group every ten hours, and that reads 16 of its shelves in full, those of liars too. If one block in 10,000 is bad, independently,
 and 5% of the hosts are gone, the chance of any loss in 2 PB is about one in a billion. These figures are arithmetic, and were not measured.
 
+## Why no check can end it
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+In world A one sector of a slot rots just after a deadline begins, and the disk reports nothing. In world B it does not. Until somebody reads that sector from the platter, every node has seen the same bytes in both, so `stat` says the same, and in B it must say `whole`.
+No code, tag or sum helps: whatever is computed without that sector is the same in both worlds. Nor do the other slots, which are sound in both. So a rule that reads a share p of the sectors in a deadline misses some sector with a chance of at least 1−p, and certainty takes p = 1.
+A host with S bytes must then read S in each deadline, which no disk can do once S is over its speed times the deadline: about 270 GB at 150 MB a second, with nothing left for proofs, reads or repair.
+`stat` could read its own file in full before it answers. That is `verify`, and it mends no slot that nobody asks about.
+
 ## Cost
 The proof's format changed, and its vectors with it. `ScrubShelf` is a new call. Measured with `go test ./internal/format/slot -bench .`, on a busy machine:
 

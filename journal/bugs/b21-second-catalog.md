@@ -25,7 +25,7 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
   until half of them have answered it. If no tally names them, as when a removed keeper signed it, it waits for the admin. `end-wait` lifts both conditions.
 - The old keepers go by answers that are up to four beats old, so the new ones wait for seven beats more.
 - Restored or replaced keepers deny no file, since [only a catalog that was never lost says `not_found`](../not-found-only-if-never-lost.md).
-- A client that has stored on the new keepers [has their mark](../clients-keep-marks.md), which the old ones lack, so they tell it `unavailable` (`TestAReplacedKeeperDeniesNoFileToTheClientThatStoredIt`).
+- A client that has stored on the new keepers, or read a new file there, [has their mark](../clients-keep-marks.md), which the old ones lack, so they tell it `unavailable` (`TestAReplacedKeeperDeniesNoFileToTheClientThatStoredIt`).
 
 ## Why keepers cannot fix the rest
 The admin may run `end-wait` at the new keepers while the old ones run with a quorum of their witnesses. And new keepers that have an empty catalog, and that
@@ -62,7 +62,7 @@ No file was denied. After the network healed all 643 were read and verified. The
 
 ## What to do
 If you replace keepers that are only cut off, with most hosts on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones
-run, or the new ones start empty and meet only new hosts, a client that has never stored or read a name at the new keepers, and asks only the old ones, is told `not_found` of the new files, and given old versions of names, until the network heals. Nothing is deleted.
+run, or the new ones start empty and meet only new hosts, a client that has never stored or read at the new keepers, and asks only the old ones, is told `not_found` of the new files, and given old versions of names, until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.
 The guard against this has a price: after a lost catalog, stores are refused while over half of the witnesses are away, until they return or you run `end-wait`.
 
@@ -71,4 +71,7 @@ A model that wrote none of it tried to break it, by reading. It holds where the 
 An empty copy of the same members cannot, or no new network would store before `end-wait`, as P28 says that it does.
 
 A later model found that the argument leaves out the client that stored the new file, which could remember that it has seen the other catalog. It now does, as in [B55](b55-the-admins-word.md). For any other reader the argument stands.
-It is open for the same clients as B55, which have read a file and got no mark.
+A client that only reads now gets a mark too. That is tested after a rollback, and not between rival keepers, where the same check refuses the denial.
+
+What is left is a client with no mark that reaches only the old keepers. It, those keepers and their witnesses have the same bytes whether the admin has run `end-wait` on the far side of the partition or not, and in the second case P17 demands `not_found`.
+The bug stays open until someone else has tried to break that, and for the two kinds of client that [B55](b55-the-admins-word.md#the-argument-for-what-is-left) names.

@@ -13,7 +13,22 @@ While a host has shown more than that after a lost catalog, a keeper that misses
 That costs a sweep for each miss meanwhile, which any host can bring about. To sweep after every `catalog_lost` would cost that for good. `stat` still does not know of such a file.
 The test is `TestFilesUnderARevokedLabelAreReadThoughTheCatalogHasNoRoomForThem` in `keeper/tests/keys`. It has not been run on real processes.
 
-The sections below tell what came before that change.
+### Why no fix is possible for guests
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+The catalog has been lost, the key K is revoked, and no running node remembers the group or its hosts. Then n guests show shelves that only K has labelled and sealed.
+
+- In world A they are honest, and an operator stored the file before K was stolen.
+- In world B they are the thief's free keys. It made the shelves after the revocation, from bytes of its choice, and gave the labels whatever marks and dates it liked.
+
+Every byte that a keeper can ask for, in A, was made by K, by those hosts' own keys, or from the file by a public function. The thief has all three, so in B it can show the very same bytes, pass the same proofs, and stay as long.
+No witness, invited host or admin's folder differs, or the group would be remembered. So whatever rule repairs the file in A repairs the junk in B, as often as the thief likes, and P62 and P72 would mean nothing: a revoked key could still store.
+A budget for such repairs goes to the thief first, as [the second attempt](#what-was-tried) showed. A price, such as a week of proofs before any repair, is one that the thief pays once for a shelf that others then keep for ever.
+
+The worlds differ only if a shelf carries something that the thief cannot make: the operator's signature on what it stored. That is a new format, and would not help the shelves that exist.
+A name's version already has one, and its listing names other files. So the argument does not cover files that have names. To repair what such listings name has not been tried.
+
+The sections below tell what came before these changes.
 
 ## How it showed
 Found by a model that tested recovery and the trash, and wrote none of that code. On real processes, five of nine hosts were off while the admin took the runbook's steps for a stolen key: remove it, erase the catalog,

@@ -23,6 +23,28 @@ Such a keeper also challenges every shelf and copy once a period, and has those 
 
 **What waiting with no keeper risks.** At a tenth of the hosts a day, a group of 24 needs about ten days to fall to 8. Among a million groups the first falls below 8 after about two and a half (arithmetic).
 
+## Why no fix is possible without a new feature
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+To repair a slot, a host H that lacks it must take a shelf. With no keeper, H has one of two grounds.
+
+1. **The word of other hosts.** They can show true labels, and slots that match their roots. In world A the holder of seat 3 is gone, and the others ask H to replace it. In world B that holder is hostile: it ignores H and the other holders,
+   and has this done again at each host in turn, or has the seat rebuilt on keys of its own. H sees the same in both, even if it probes the holder itself. Nothing records that the seat has been filled, so H cannot tell a first copy from the thousandth, nor a true heir from a free key.
+   If H accepts in A, then in B a holder fills others' disks or chooses the group's hosts, against P58 and P69. To keep such a record, and to choose heirs that free keys cannot steer, hosts must agree among themselves on who is a host and who has each seat. That is what a keeper is.
+2. **An order that a keeper signed beforehand,** naming an heir for each seat. That is safe, since it bounds the copies and a keeper has drawn the hosts. But no such order exists in any stored format, and hosts would have to watch and challenge each other to know when to use it. It is a new feature, and it only delays the loss.
+   Heirs leave as fast as holders, and no host can join. At best, with a repair at every loss, a group with r heirs for each seat lasts as one with 24(r+1) hosts does:
+
+| heirs for each seat | the first of a million groups has fewer than 8 hosts after |
+|---|---|
+| 0, as now | 2.5 days |
+| 1 | 7 days |
+| 3 | 12 days |
+| 9 | 20 days |
+
+These are binomial sums, for a tenth of the hosts leaving each day, and were not measured. After 81 days fewer than 8 are left of 40,000 hosts that any keeper ever knew. So every design that outlasts that must take in strangers with no keeper, which is the first ground.
+
+`TestOnlyAKeepersOrderStartsARebuild` in `internal/host` holds the rule that the first ground would give up. What needs no feature is to keep one keeper running: it repairs without a quorum.
+
 ## Cost
 Each host keeps a page of about 5 KB, and 4 bytes of memory for each slot.
 

@@ -4,7 +4,7 @@ Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 Cases 1 to 3 were foreseen by models that read the code at f0f747d.
-These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is fixed for a client that has stored the file or read the name, and could save its mark.
+These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). Cases 1 and 4 are fixed, case 3 is now the rule, and case 2 is fixed for a client that has stored or read the file, or read the name.
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
 3. After a lost catalog an ID that was never stored is `unavailable` until the admin acts, though every host has been heard.
@@ -29,6 +29,7 @@ For case 2, a store is acknowledged only once [witnesses](../witnesses-of-each-w
 (`TestNothingIsAcknowledgedWithoutTheWitnesses`, `TestWitnessesShowThatADiskLacksOnlyTheLastWrite`).
 
 If the witnesses go back too, the client that stored the file still knows better. It [keeps the catalog's mark](../clients-keep-marks.md), and a keeper that lacks it tells that client `unavailable`.
+A client that has only run `get`, `stat` or `verify` gets a mark too, and one that cannot write beside its config keeps it in the user's state folder. At first neither did, as a model that tested the marks showed.
 
 ## Why keepers cannot fix the rest
 The witnesses' disks may go back together with the keepers', while every host that knows better is away.
@@ -49,7 +50,7 @@ After a loss, an ID that was never stored is `unavailable` for good.
 ## Tests
 In `internal/keeper/tests`: `TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile` for case 1, `TestAMissAfterALossHasItsOwnCauseAndIsNotRetried` for case 3, and `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` for case 4.
 `TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile` shows what is left, for a client that knows nothing, and is expected to fail.
-`witnesses/client_marks_test.go` tests the client's marks, and `TestAClientThatWasToldYesIsNotToldNeverAfterARollback` in `e2e` does so on real processes.
+`witnesses/client_marks_test.go` and `readers_marks_test.go` test the client's marks, and `TestAClientThatWasToldYesIsNotToldNeverAfterARollback` in `e2e` does so on real processes.
 
 ## Attacked
 This was before the fix above, when `end-wait` took one more inventory of every host and then let keepers say `not_found`.
@@ -61,12 +62,21 @@ had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purg
 
 ## Known issue
 If the keepers and their witnesses are all restored from backups without `--restored`, while every host that knows of anything later is off, a newer file is `not_found`, and a name has an old version, until one of those hosts is back.
-A client that has stored or read a name since the backup, and still has its `.marks` file, is told `unavailable` instead. Nothing is deleted. Always start restored keepers with `--restored`.
+A client that has stored or read such a file or version, and still has its `.marks` file, is told `unavailable` instead. Nothing is deleted. Always start restored keepers with `--restored`.
 
 ## The argument, checked
 A model that wrote none of it tried to break it, by reading. It holds. The only difference left is the time, which a long power cut would explain as well, and no clock need be right (P74).
 
 A later model found that it holds only for a reader that knows nothing. The client that stored the file is a running machine that differs. Its marks now mend that. For any other reader the argument stands.
 
-A model that tested the marks showed that this is not yet all that a client could know. A client that has only run `get`, `stat` or `verify` gets no mark, and one whose config's folder is read-only keeps none from one command to the next.
-Both were told `not_found` after a rollback. That could be mended, so the bug is open.
+## The argument for what is left
+Nobody else has yet tried to break this form of it, so the bug stays open.
+
+In world A the file was stored, and then every running keeper and host went back to a backup from before. In world B they were all just switched off at that moment, for as long, and the file was never stored.
+Each running node has the same disk in both. So has a client that never stored or read the file, one that can write no file at all and has restarted, and one whose disk went back too.
+Together those are all who take part in the answer, so it is the same in both worlds. P17 demands `not_found` in B.
+
+Two kinds of client do differ, and are still not covered:
+- One that read the file only while no keeper was sure of its catalog, or from the hosts with no keeper. A mark from such a keeper may be of a stray copy, and would stop that client's names at the true keepers.
+  The client could remember the content IDs instead, which has no bound. That has not been tried.
+- One that was killed within a second of its first new mark, or lost power, since the file is written late and not synced.
