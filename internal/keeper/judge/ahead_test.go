@@ -56,3 +56,16 @@ func TestShelvesThatAHostGainsOneByOneEachKeepTheirOwnTimes(t *testing.T) {
 		}
 	}
 }
+
+// B1702: half a grace after a region froze, its overdue shelves made a busy keeper seem minutes behind, and stores waited.
+func TestTheTurnsThatAFrozenHostHasMissedAreNotTheKeepersLag(t *testing.T) {
+	s, held := newStory(), shelves(600)
+	s.challenge(grace, held, pass)
+	for end := s.now().Real + grace; s.now().Real < end; s.play(beat, silent, nil) {
+		for _, id := range s.host.Due(s.now(), held) {
+			if lag := s.now().Real - s.host.DueSince(id); lag > 2*beat {
+				t.Fatalf("a challenge has waited for the keeper for %v", lag)
+			}
+		}
+	}
+}

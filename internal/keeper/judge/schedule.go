@@ -33,6 +33,7 @@ type schedule struct {
 	urgent    bool          // and that is for something that the host did, so no keeper is too busy for it
 	lastHurry time.Duration // real
 	lagged    time.Duration // real; when the host last passed a challenge late
+	heldUp    time.Duration // real; when the host was last seen to keep its challenges waiting
 	lagging   bool          // and it has passed none promptly since
 }
 
@@ -146,6 +147,9 @@ func (h *Host) Due(now Time, held []group.ID) (ids []group.ID) {
 		// The host is only late, which must not slow its challenges. They go a little faster than their turns come.
 		pace = 1 + int(float64(len(held))*float64(h.deadline.Beat())/float64(h.period)*3/2)
 	}
+	if h.Silent(now) || oldest > h.deadline.Move() { // Were that wait in the keeper's queue, it would be behind by that alone.
+		h.heldUp = now.Real
+	}
 	opened := h.admit(now, slices.Concat(due, owed, bare), room, pace)
 	for _, s := range opened {
 		ids, s.unqueued = append(ids, s.id), fresh+len(opened) <= narrowWindow(len(held))
@@ -202,8 +206,8 @@ func (h *Host) window(now Time, shelves int) int {
 
 func narrowWindow(shelves int) int { return max(2, shelves/48) }
 
-// DueSince returns the real time at which an open challenge fell due.
-func (h *Host) DueSince(id group.ID) time.Duration { return h.shelf(id).due }
+// DueSince returns the real time since which an open challenge has been waiting for the keeper, and not for its host.
+func (h *Host) DueSince(id group.ID) time.Duration { return max(h.shelf(id).due, h.heldUp) }
 
 // update brings the list of shelves into line with the catalog's.
 func (h *Host) update(now Time, held []group.ID) {
