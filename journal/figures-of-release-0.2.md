@@ -118,6 +118,8 @@ So both ran a lighter one, side by side on six cores each, with their own drills
 Both had under 200 fetches, which is too few for the storm to count by the drill's rule. No fetch failed.
 
 ## The model
+**Corrected later:** under `--outages home` the heal times here are about half of what they should be, and the forecasts leave disks out ([B5061](bugs/b5061-the-model-hides-uneven-seats.md)).
+
 Each is `drill model --targets-storm --keepers 1`, with these flags. One keeper avoids [B3430](bugs/b3430-the-model-starves-all-keepers-but-one.md).
 
 | flags | seeds | figures |

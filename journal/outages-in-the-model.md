@@ -4,6 +4,8 @@
 - **Choice.** It plays the mix of outages, keeps each host's trash, and tells the real planner of standbys. `plan` and admission allow for outages too.
 - **Figure.** With homes' outages 6.7 shelves were sent for each one lost for good. With standbys it is 2.1 if hosts offer three times what they hold, and 2.6 if twice.
 
+**Corrected later.** These runs charged every disk alike for proofs, and their forecasts left disks out ([B5061](bugs/b5061-the-model-hides-uneven-seats.md)). The heal time of 0.47 below is really 1.1 to 1.4, the forecast 1.9 to 2.5, and admission was not pessimistic. The counts of shelves stand.
+
 All runs have seed 1, and each ran once. A shelf that is *sent* counts by its bytes, finished or not.
 
 ## What is modelled

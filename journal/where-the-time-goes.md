@@ -144,3 +144,4 @@ P311 said "1.9 PB, or 1.6 PB on hard disks", and now says "1.9 PB, on hard disks
 **Homes' outages still admit 1.2 PB.** With 1,000 hosts, two sides and 20 days of them, the model heals a loss of 6.7% at 2 PB in 0.64, against a forecast of 1.22. Standbys are the difference, and we gave them no credit.
 Nobody audits one, it gives way when its host needs room, and it is gone in a week, while a file that was admitted stays for good. Without them the seats are so uneven that the fullest hosts have 2.7 times the mean.
 To admit more, either level the seats under outages, or sample standbys as seats are sampled.
+**Corrected later:** with proofs charged by seats that storm takes 1.1 to 1.4, and the whole forecast is 1.9 to 2.5 ([B5061](bugs/b5061-the-model-hides-uneven-seats.md)). So the refusal was right.

@@ -85,7 +85,8 @@ If interrupted, it prints the figures so far.`,
 	f.Float64Var(&p.Disks.LaneSeeks, "lane-seeks", p.Disks.LaneSeeks, "`seeks` for each MB of a lane that is sent")
 	f.Float64Var(&p.Disks.StandInSeeks, "stand-in-seeks", p.Disks.StandInSeeks, "`seeks` for each MB that a stand-in sends")
 	f.Float64Var(&p.Disks.WriteSeeks, "write-seeks", p.Disks.WriteSeeks, "`seeks` for each MB that is rebuilt")
-	f.Float64Var(&p.Disks.Busy, "disk-busy", p.Disks.Busy, "`share` of a disk's time that other work takes")
+	f.Float64Var(&p.Disks.ProofSeeks, "proof-seeks", p.Disks.ProofSeeks, "`seeks` for each slot in a proof period")
+	f.Float64Var(&p.Disks.Busy, "disk-busy", p.Disks.Busy, "`share` of a disk's time that readers and the scrub take")
 	f.Float64Var(&p.Disks.Usable, "disk-usable", p.Disks.Usable, "`share` of the rest that repair can fill")
 
 	f.Float64Var(&p.Churn, "churn", p.Churn, "`share` of the hosts that leave each day")

@@ -1,18 +1,20 @@
-# B5061: `drill model` makes repair among home machines look about twice as quick as it would be
+# B5061: `drill model` made repair among home machines look about twice as quick as it would be
 
-Status: open. Effect: tests.
+Status: fixed.
 
 ## How it showed
-A model that studied the heal time found it. Under homes' outages the seats grow uneven, and the fullest hosts have 2.8 times the mean. Proofs then take three quarters of such a host's disk.
-With that charged, an aged swarm of 2 PB healed in 1.1 to 1.4 deadlines, where the model gives 0.5 to 0.65 (P4, P54). No real disk has confirmed either figure.
+A model that studied the heal time found it. Under homes' outages the seats grew uneven, and the fullest hosts had 2.8 times the mean. Proofs then take three quarters of such a host's disk.
+With that charged, an aged swarm of 2 PB healed in 1.1 to 1.4 deadlines, where the model gave 0.5 to 0.65 (P4, P54). No real disk has confirmed either figure.
 
 ## Cause
-`spinDisks` (`drill/model/disks.go`) takes the same share of every disk for proofs, whatever its host holds. Nothing levels the seats again: a host that returns does not get its own back.
+`spinDisks` (`drill/model/disks.go`) took the same share of every disk for proofs, whatever its host held. And the forecast that the model printed counted links alone: 1.2, where the keepers' own was 1.9 to 2.5.
 
-In the corrected model, to let a standby take its seat back from a much fuller holder raised what homes admit from 1.14 PB to 1.47. Neither change is built. See also [B2221](b2221-a-network-that-was-filled-when-young.md).
+## Fix
+Each slot costs its host's disk 1.4 seeks in a proof period. The forecast counts disks and the day's trash, as the keepers' does, and each storm's report says how many PB they would admit.
+The entries that quoted the old figures now say so.
+
+## Cost
+`--disk-busy` no longer includes proofs, so its default is 0.1 and not 0.37. `--proof-seeks` sets their cost.
 
 ## Tests
-Expected failure: `TestAHostWithMoreSeatsHasLessOfItsDiskLeftForRepair` in `internal/drill/model`.
-
-## Known issue
-Keepers go by their own forecast, which stops such a network at about 1.2 PB. Size a network with `holdfast plan --outages home`, and not by the model's heal times.
+`TestAHostWithMoreSeatsHasLessOfItsDiskLeftForRepair`, which was the expected failure, and `TestTheModelsForecastCountsDisksAndTrash`, in `internal/drill/model`.

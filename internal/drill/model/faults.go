@@ -1,12 +1,9 @@
 package model
 
 import (
-	"math"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/app/plan/outages"
-	"github.com/ferrowood/holdfast/internal/format/settings"
-	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
 // vice is what a host does when it is asked for a shelf that it has dropped.
@@ -185,7 +182,7 @@ func (w *world) startStorm() {
 	}
 	if !w.storm.raging() {
 		w.storm = &storm{}
-		w.report.Storms = append(w.report.Storms, Storm{Day: w.day(), Held: spreadOf(w.holdings()), Before: w.forecast(), Heals: Heals{deadline: w.Deadline}})
+		w.report.Storms = append(w.report.Storms, Storm{Day: w.day(), Held: spreadOf(w.holdings()), Before: w.forecast(), Admitted: w.admitted(), Heals: Heals{deadline: w.Deadline}})
 	}
 	for _, h := range w.hosts {
 		if h != nil && (h.region+w.Regions-first)%w.Regions < max(1, w.StormRegions) && !h.left {
@@ -215,19 +212,4 @@ func (w *world) reviewStorm() {
 	}
 	w.storm.ended = w.now
 	w.report.Storms[len(w.report.Storms)-1].After = w.forecast()
-}
-
-// forecast returns the heal time that keepers would now admit stores by.
-func (w *world) forecast() time.Duration {
-	var helpers []forecast.Helper
-	for _, h := range w.hosts {
-		if h != nil && h.standing == good {
-			helpers = append(helpers, forecast.Helper{Up: h.rate, Shelves: h.held, Weight: w.swarm.Hosts[h.num].Weight})
-		}
-	}
-	shelves := int64(w.Groups * w.Code.N)
-	return forecast.HealTime(settings.Network{Code: w.Code, Deadline: w.deadline}, forecast.Holdings{
-		Stored: forecast.Stored{}.Plus(w.Code, shelves*int64(w.Files), shelves*int64(w.ShelfSize)),
-		Links:  forecast.Uploads(w.Code, helpers), Disks: math.MaxInt64,
-	})
 }

@@ -82,7 +82,7 @@ func (p Params) validate() error {
 		return fmt.Errorf("--sides is 0, or from 2 to %d, and --first-side lies between 0 and 1", identity.MaxSides)
 	case p.Disks.Hard && p.Code.Kind != erasure.Lanes:
 		return errors.New("--hard-disks knows only the costs of --code lanes")
-	case p.Disks.Hard && (min(p.Disks.LaneSeeks, p.Disks.StandInSeeks, p.Disks.WriteSeeks, p.Disks.Busy) < 0 || p.Disks.Busy >= 1 || p.Disks.Usable <= 0 || p.Disks.Usable > 1):
+	case p.Disks.Hard && (min(p.Disks.LaneSeeks, p.Disks.StandInSeeks, p.Disks.WriteSeeks, p.Disks.ProofSeeks, p.Disks.Busy) < 0 || p.Disks.Busy >= 1 || p.Disks.Usable <= 0 || p.Disks.Usable > 1):
 		return errors.New("--disk-busy and --disk-usable lie between 0 and 1, and seeks must not be below zero")
 	case p.Code.N > maxSeats || p.Hosts < 2*p.Code.N:
 		return errors.New("--n must be at most 64, and --hosts at least twice that")

@@ -47,6 +47,7 @@ type Storm struct {
 	Held  Spread // as it began
 	Heals
 	Before, After time.Duration // admission's forecasts
+	Admitted      float64       // how many times the swarm's files keepers would have taken, as it began
 }
 
 func newReport(p Params) Report {
@@ -107,6 +108,7 @@ func (r *Report) Print(w io.Writer) {
 		line(fmt.Sprintf("storm on day %.1f", s.Day), "%d hosts, %v; forecast %v, and afterwards %v", s.Hosts, &s.Heals, round(s.Before), round(s.After))
 		line("  in short", "%.2f%% of the shelves healed in %.2f of the deadline; the median host held %.2f times the mean, and p99 %.2f",
 			100*float64(s.Shelves)/float64(p.Groups*p.Code.N), float64(s.Longest)/float64(p.Deadline), s.Held.Median/s.Held.Mean, s.Held.P99/s.Held.Mean)
+		line("  at 40,000 hosts", "%.2f PB held, and keepers would admit %.2f", p.atTarget()/1e15, s.Admitted*p.atTarget()/1e15)
 	}
 	line("still missing", "%d shelves", r.Unhealed)
 	line("heal time", "%v, %.2f of the deadline", round(r.HealTime()), float64(r.HealTime())/float64(p.Deadline))
