@@ -1,7 +1,6 @@
 package seats
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -206,12 +205,12 @@ func Sort(needs []Need, lead time.Duration) {
 		largest = max(largest, n.Bytes)
 	}
 	perByte := float64(lead.Milliseconds()) / float64(largest)
-	start := func(n Need) int64 {
+	start := func(n *Need) int64 {
 		const steps = 32
 		part := 1 - float64(n.Shelf.Index*13%steps)/(8*steps) // neighbours far apart
 		return n.SinceMS - int64(part*perByte*float64(n.Bytes))
 	}
-	urgency := func(n Need) int {
+	urgency := func(n *Need) int {
 		const calm = 1 << 10 // above any margin
 		switch {
 		case n.Endangered:
@@ -222,12 +221,10 @@ func Sort(needs []Need, lead time.Duration) {
 		return calm
 	}
 	slices.SortFunc(needs, func(a, b Need) int {
-		return cmp.Or(
-			cmp.Compare(urgency(a), urgency(b)),
-			cmp.Compare(start(a), start(b)),
-			bytes.Compare(a.Shelf.Group[:], b.Shelf.Group[:]),
-			cmp.Compare(a.Shelf.Index, b.Shelf.Index),
-		)
+		if order := cmp.Or(cmp.Compare(urgency(&a), urgency(&b)), cmp.Compare(start(&a), start(&b))); order != 0 {
+			return order
+		}
+		return a.Shelf.Compare(b.Shelf)
 	})
 }
 

@@ -177,6 +177,7 @@ func (r *round) start(h *history, mv *Move) {
 		h.owed = 0
 	}
 	h.moves, h.asked = append(h.moves, mv), true
+	r.movesIn[mv.Shelf.Group] = append(r.movesIn[mv.Shelf.Group], mv)
 	h.holderAsked = h.holderAsked || mv.To == mv.Holder
 }
 
@@ -245,20 +246,12 @@ func (r *round) mayAddExtra(rec *group.Record) bool {
 	return r.extras < max(2*(rec.Code.N-rec.Code.K), r.Pool.Len()/4/max(r.Planners, 1))
 }
 
-// movesIn returns the moves under way in a group.
-func (r *round) movesIn(rec *group.Record) (moves []*Move) {
-	for i := range rec.Seats {
-		if h := r.histories[group.ShelfID{Group: rec.ID, Index: i}]; h != nil {
-			moves = append(moves, h.moves...)
+// onTimeMove returns the first move of one of a group's seats, unless it is late. moves are the group's.
+func (r *round) onTimeMove(moves []*Move, index int) (_ *Move, ok bool) {
+	for _, mv := range moves {
+		if mv.Shelf.Index == index && !mv.Extra && !mv.late(r.now) {
+			return mv, true
 		}
 	}
-	return moves
-}
-
-// onTimeMove returns a seat's first move, unless it is late.
-func (r *round) onTimeMove(rec *group.Record, index int) (mv *Move, ok bool) {
-	if h := r.histories[group.ShelfID{Group: rec.ID, Index: index}]; h != nil {
-		mv = h.firstMove(r.now)
-	}
-	return mv, mv != nil
+	return nil, false
 }

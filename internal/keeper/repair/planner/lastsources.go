@@ -98,7 +98,7 @@ func (r *round) noteNewBottleneck(h *history, rec *group.Record) {
 // Nor does it wait for a move that goes on only because its host says that it is advancing. Behind a
 // bottleneck it waits for a finished shelf to take its seat, since that one is then a far better source.
 func (r *round) readersBefore(h *history, rec *group.Record) (n int) {
-	for _, mv := range r.movesIn(rec) {
+	for _, mv := range r.movesIn[rec.ID] {
 		yields := mv.secondTry && r.histories[mv.Shelf].failures > h.failures || r.now.Sub(mv.began) > mv.turns(maxTurns)
 		reads := !mv.released || mv.bottleneck != group.Vacant && r.now.Sub(mv.releasedAt) < r.deadline.Grace()
 		if reads && !mv.Extant && mv.Reason != seats.Holed && !yields {

@@ -27,7 +27,7 @@ func (h *history) noteNoRoom(now time.Time, mv *Move, d settings.Deadline) {
 }
 
 // lacksRoom reports whether a host has lately refused the shelf for want of room, and has gained none since.
-func (s *search) lacksRoom(h Host) bool {
+func (s *search) lacksRoom(h *Host) bool {
 	refusal := s.noRoom[h.Num]
 	return s.now.Before(refusal.until) && h.Free <= refusal.free
 }

@@ -36,6 +36,7 @@ type Planner struct {
 	deadline    settings.Deadline
 	rng         *rand.Rand
 	histories   map[group.ShelfID]*history
+	movesIn     map[group.ID][]*Move // those of the histories, oldest first. Else each search would look up all n seats, several times
 	strays      strays
 	rebuilders  []rebuilder             // by host number
 	soleReaders map[group.HostNum]*Move // by a source that serves one rebuild at a time
@@ -165,7 +166,7 @@ func (b *rebuilder) noteStatus(h *Host, firstCall bool, beat time.Duration) {
 func New(d settings.Deadline, rng *rand.Rand) *Planner {
 	return &Planner{
 		deadline: d, rng: rng, sweeps: sweeps{number: 1},
-		histories: map[group.ShelfID]*history{}, soleReaders: map[group.HostNum]*Move{},
+		histories: map[group.ShelfID]*history{}, movesIn: map[group.ID][]*Move{}, soleReaders: map[group.HostNum]*Move{},
 		strays: strays{beside: map[group.ShelfID]stray{}, of: map[group.ID]map[group.HostNum]stray{}, waiting: map[group.ShelfID]bool{}},
 	}
 }
@@ -296,7 +297,10 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	if !mv.Extant && !mv.Extra {
 		p.lostMoves--
 	}
-	h.moves = slices.DeleteFunc(h.moves, func(other *Move) bool { return other == mv })
+	ended, id := func(other *Move) bool { return other == mv }, mv.Shelf.Group
+	if h.moves, p.movesIn[id] = slices.DeleteFunc(h.moves, ended), slices.DeleteFunc(p.movesIn[id], ended); len(p.movesIn[id]) == 0 {
+		delete(p.movesIn, id)
+	}
 	switch {
 	case how == Healed:
 		p.noteOvertaken(now, h, mv)

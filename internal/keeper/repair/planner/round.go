@@ -241,15 +241,17 @@ func (r *round) awaitsHelpers(need seats.Need, rec *group.Record) bool {
 	if rec.Code.D == rec.Code.K || need.Reason == seats.Departing || need.Margin <= 0 {
 		return false
 	}
-	helpers, coming := 0, 0
+	helpers, coming, moves := 0, 0, r.movesIn[rec.ID]
 	for i, seat := range rec.Seats {
-		if _, moving := r.onTimeMove(rec, i); r.host(seat.Host).helps() && seats.FaultOf(rec, i).Kind != group.Lost {
-			helpers++
-		} else if moving {
+		if r.host(seat.Host).helps() && seats.FaultOf(rec, i).Kind != group.Lost {
+			if helpers++; helpers == rec.Code.D {
+				return false
+			}
+		} else if _, moving := r.onTimeMove(moves, i); moving {
 			coming++
 		}
 	}
-	return helpers < rec.Code.D && helpers+coming >= rec.Code.D
+	return helpers+coming >= rec.Code.D
 }
 
 // inFailingRegion reports whether a host shares a region with a holder that has just vanished in a storm,

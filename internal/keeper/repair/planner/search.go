@@ -26,10 +26,10 @@ type search struct {
 }
 
 func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum, extra bool) *search {
-	s := &search{round: r, history: h, rec: rec, begun: begun, extra: extra, others: r.movesIn(rec)}
+	s := &search{round: r, history: h, rec: rec, begun: begun, extra: extra, others: r.movesIn[rec.ID]}
 	s.seated = r.Seated(rec, h.need.Shelf.Index)
 	for i, seat := range rec.Seats {
-		if other, ok := r.onTimeMove(rec, i); ok && other.To != seat.Host && i != h.need.Shelf.Index {
+		if other, ok := r.onTimeMove(s.others, i); ok && other.To != seat.Host && i != h.need.Shelf.Index {
 			holder, successor := r.host(seat.Host), r.host(other.To).Host
 			if holder.Member { // Either of them may end up with the seat.
 				successor = successor.Besides(holder.Host)
@@ -183,7 +183,7 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 }
 
 // mayComplete reports whether a host that may have some of the shelf can be asked for the rest, whatever room it has.
-func (s *search) mayComplete(h Host) bool {
+func (s *search) mayComplete(h *Host) bool {
 	return !h.Shedding && !s.lacksRoom(h) && s.tier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
 }
 

@@ -34,7 +34,7 @@ func (s *search) standby(limits placement.Limits) (mv *Move, wait bool) {
 }
 
 // mayTakeBack reports whether a host is as good a place for the shelf as one that would be drawn first.
-func (s *search) mayTakeBack(h Host) bool {
+func (s *search) mayTakeBack(h *Host) bool {
 	if s.need.Reason == seats.Misplaced && h.Newcomer || s.tried(h.Num) {
 		return false
 	}

@@ -113,7 +113,7 @@ func (s Swarm) hasReadySuccessor(rec *group.Record, index int) bool {
 	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.Reachable && h.Free >= rec.Contents.Span && h.maySucceed(rec, index) })
 }
 
-func (h Host) maySucceed(rec *group.Record, index int) bool {
+func (h *Host) maySucceed(rec *group.Record, index int) bool {
 	return h.Member && h.suits(rec.Code, index) && rec.IndexOf(h.Num) < 0
 }
 

@@ -85,13 +85,15 @@ func (o Order) StandsIn(rec *group.Record) bool {
 	return index >= 0 && index < len(rec.Seats) && o.Version >= rec.Seats[index].Since
 }
 
-func (h Host) answering() bool { return h.Member && h.Reachable }
-func (h Host) present() bool   { return h.Member || h.Reachable }
-func (h Host) unheard() bool   { return h.Member && !h.Reachable && h.StatusCount == 0 } // since the keepers started
-func (h Host) helps() bool     { return h.answering() && !h.Slow }
+func (h *Host) answering() bool { return h.Member && h.Reachable }
+func (h *Host) present() bool   { return h.Member || h.Reachable }
+func (h *Host) unheard() bool   { return h.Member && !h.Reachable && h.StatusCount == 0 } // since the keepers started
+func (h *Host) helps() bool     { return h.answering() && !h.Slow }
 
 // suits reports whether the host would be more than a stand-in in a seat.
-func (h Host) suits(code erasure.Code, index int) bool { return !h.OutOfReach && h.MaySit(code, index) }
+func (h *Host) suits(code erasure.Code, index int) bool {
+	return !h.OutOfReach && h.MaySit(code, index)
+}
 
 // hasPriority reports whether this planner has the first use of the capacity in a host's latest status.
 // Priority rotates with each status. Otherwise a host could choose its planner, and so its groups, by
@@ -100,12 +102,15 @@ func (s Swarm) hasPriority(h *Host) bool {
 	return s.Planners == 0 || int((uint32(h.Num)+h.StatusCount)%uint32(s.Planners)) == s.Planner
 }
 
-func (s Swarm) host(num group.HostNum) Host {
+// host returns no copy, as a storm's round looks at millions. The caller must not change it.
+func (s *Swarm) host(num group.HostNum) *Host {
 	if int(num) >= len(s.Hosts) {
-		return Host{}
+		return &unknownHost
 	}
-	return s.Hosts[num]
+	return &s.Hosts[num]
 }
+
+var unknownHost Host
 
 // Seated returns the hosts that count against the placement limits when one of a group's seats is filled:
 // the holders of the other seats, except those that are neither members nor reachable. A reachable one may
