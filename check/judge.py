@@ -578,7 +578,8 @@ class Judge:
                 self.hold([13], call["t0"] - t < 5 * w.grace, "no proof for a period and a grace", tell)
 
     def check_seat(self, call, cid, index, host):
-        """A slot that one host took in the store now has another. The first must have given cause."""
+        """A slot that one host took in the store now has another. The first must have given cause.
+        Levelling is no exception: a seat has a standby only once its first holder has lost it."""
         w, copies = self.w, self.w.copies[cid][index]
         first = [h for h, c in copies.items() if c.first and c.first[0] < w.acked[cid]]
         if len(first) != 1 or self.stored_twice(cid):

@@ -5,6 +5,8 @@
 - **Choice.** The last. To wait spends the deadline, surplus slots need a new format, and to give a seat back at once only sends the other copy to the trash.
 - **Figure.** On real processes a standby of 16.8 MB was seated for 21 to 24 kB down and 17 to 18 kB up: 0.25% together, against a bar of 5% and an aim of 1%.
 
+Later, standbys also came to [take sound seats back](levelling-the-seats.md).
+
 ## It is only a move
 A rebuild order already brought a shelf back from the trash, checked each slot against its root, fetched what was missing, and took the current list and the commit notes.
 So a standby needed no call of its own. The planner asks its host before it draws one, and the proof, the placement checks and the swap are those of any move. A standby that has rotted, or lacks files that were listed since, is sent just those slots.

@@ -94,6 +94,7 @@ If interrupted, it prints the figures so far.`,
 	f.Float64Var(&p.Outages, "long-outages", p.Outages, "`share` a day that are silent for longer, up to two deadlines")
 	f.StringVar(&mix, "outages", mix, "a further `mix` of reboots, lost lines and sleep: "+outages.Names())
 	f.BoolVar(&p.Standbys, "standbys", p.Standbys, "give a seat back to a host that still has its shelf")
+	f.BoolVar(&p.Level, "level", p.Level, "let such a host take its seat from a fuller one, as keepers do")
 	f.Float64Var(&p.Cheats, "cheats", p.Cheats, "`share` a day that drop shelves, and lie, stall or own up")
 	f.Float64Var(&p.Spells, "spells", p.Spells, "`share` a day that answer late for a while")
 	f.Float64Var(&p.FirstStorm, "first-storm", p.FirstStorm, "the `day` on which a region first leaves; -1 for never")

@@ -25,11 +25,14 @@ type checkedHost struct {
 	downSince  time.Duration
 	lastOutage time.Duration
 	liar       bool
+	seats      int
+	stoodBy    map[[2]int]bool // the seats that it has had
 }
 
 type checkedSeat struct {
 	host      *checkedHost
 	droppedAt time.Duration
+	givesWay  bool
 }
 
 func (s checkedSeat) lostAt() time.Duration {
@@ -59,7 +62,7 @@ func (c *checker) require(kept bool, promise string) {
 func (c *checker) see(e Event) {
 	h := c.hosts[e.Host]
 	if h == nil {
-		h = &checkedHost{region: e.Region}
+		h = &checkedHost{region: e.Region, stoodBy: map[[2]int]bool{}}
 		c.hosts[e.Host] = h
 	}
 	switch e.Kind {
@@ -75,6 +78,8 @@ func (c *checker) see(e Event) {
 	case Dropped:
 		c.seats[e.Group][e.Index].droppedAt = e.At
 		c.countSurvivors(c.seats[e.Group])
+	case GaveWay:
+		c.seats[e.Group][e.Index].givesWay = true
 	case Corrupted:
 		h.liar = true
 	case Banned:
@@ -93,7 +98,9 @@ func (c *checker) seat(e Event, h *checkedHost) {
 		c.longest = max(c.longest, e.At-lost)
 		c.require(e.At-lost <= c.deadline, inTime)
 	}
-	if from := old.host; from != nil && !from.liar && old.droppedAt == 0 {
+	if from := old.host; old.givesWay {
+		c.require(h.stoodBy[[2]int{e.Group, e.Index}] && h.seats < from.seats, "a sound seat goes only to an emptier host that has had it")
+	} else if from != nil && !from.liar && old.droppedAt == 0 {
 		silence := from.lastOutage
 		if from.downSince != 0 {
 			silence = e.At - from.downSince
@@ -102,7 +109,10 @@ func (c *checker) seat(e Event, h *checkedHost) {
 	}
 	c.require(h.downSince == 0, "a new host has just passed a proof")
 
-	seats[e.Index] = checkedSeat{host: h}
+	if old.host != nil {
+		old.host.seats--
+	}
+	seats[e.Index], h.seats, h.stoodBy[[2]int{e.Group, e.Index}] = checkedSeat{host: h}, h.seats+1, true
 	copies, neighbours := 0, 0
 	for _, s := range seats {
 		if s.host == h {

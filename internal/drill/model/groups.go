@@ -143,6 +143,9 @@ func (w *world) worthPlanning(g *groupState) bool {
 func (w *world) reviewBacklog() {
 	was := w.early
 	w.early = planner.Early(w.deadline, planner.Floor(w.Code, int64(w.backlog)*int64(w.ShelfSize), w.capacity))
+	if w.early {
+		w.earlyAt = w.now
+	}
 	if !w.early || was {
 		return
 	}

@@ -39,6 +39,7 @@ type host struct {
 	// The keepers' side.
 	standing  standing
 	goodSince time.Duration
+	backAt    time.Duration // when it last came back from being gone
 	lies      int
 	watch     *watch
 	stirred   bool

@@ -3,7 +3,7 @@
 //
 // Packages placement, judge and repair make every decision, on real group
 // records. What is modelled is all that lies around them: the hosts and their
-// faults (faults.go), their trash and standbys (trash.go), the links and disks (links.go, disks.go), and the keeper's other tasks between
+// faults (faults.go), their trash and standbys (trash.go, level.go), the links and disks (links.go, disks.go), and the keeper's other tasks between
 // one policy and the next (watch.go, keeper.go). It leaves out round trips,
 // readers and stores, keepers that fail, holes, complaints and lying helpers. Real storms
 // have taken longer, so read its heal times as lower bounds:
@@ -13,6 +13,7 @@ package model
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -64,6 +65,8 @@ type world struct {
 	backlog  int     // seats that want a shelf
 	capacity int64   // of the links of the hosts that are answering, in bytes a second
 	early    bool
+	earlyAt  time.Duration // when that was last so
+	turns    int           // of levelling
 	keepers  []*keeper
 
 	report Report
@@ -84,7 +87,7 @@ func Run(ctx context.Context, p Params, progress func(*Report)) (*Report, error)
 	}
 	w.scheduleFaults()
 
-	nextDay := epoch + p.days(1)
+	nextDay, nextTurn, levelling := epoch+p.days(1), epoch, rand.New(rand.NewPCG(p.Seed, math.MaxUint64))
 	for steps := 0; w.now < w.end || w.unsettled() && w.now < w.end+giveUp*p.Deadline; steps++ {
 		if ctx.Err() != nil {
 			return w.tally(), fmt.Errorf("stopped after %.1f days: %w", w.day(), ctx.Err())
@@ -93,6 +96,10 @@ func Run(ctx context.Context, p Params, progress func(*Report)) (*Report, error)
 			w.weigh()
 		}
 		w.step()
+		if w.Standbys && w.Level && w.now >= nextTurn {
+			nextTurn += w.deadline.Move()
+			w.levelSeats(levelling)
+		}
 		if w.now >= nextDay && progress != nil {
 			nextDay += p.days(1)
 			progress(w.tally())

@@ -37,6 +37,7 @@ type Params struct {
 	Sides     int     // zero for an open network
 	FirstSide float64 // its share of the hosts; zero for an equal one
 	Standbys  bool    // planners are told of them
+	Level     bool    // and they take their seats back from fuller holders
 
 	// Shares of the hosts, each day.
 	Churn   float64 // leave without a word, and are replaced by empty ones
@@ -62,7 +63,7 @@ func Target() Params {
 		Days: 30, Deadline: time.Duration(settings.DefaultDeadline), Code: code,
 		Hosts: 40_000, Regions: 20, Groups: 1_000_000, Keepers: 4,
 		ShelfSize: 250e6, Files: 60, Space: 300e9,
-		Link: 100 * unit.Mbit, Spread: 1, SlowShare: 0.05, SlowSpeed: 0.2, Usable: 0.85, Disks: usualDisks, Standbys: true,
+		Link: 100 * unit.Mbit, Spread: 1, SlowShare: 0.05, SlowSpeed: 0.2, Usable: 0.85, Disks: usualDisks, Standbys: true, Level: true,
 		Churn: 0.1, Reboots: 1.0 / 7, Outages: 0.005, Cheats: 0.001, Spells: 0.002,
 		FirstStorm: 0.1, StormEvery: 9.9, StormRegions: 1, Over: 1.0 / 3,
 	}

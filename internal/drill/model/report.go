@@ -31,6 +31,7 @@ type Report struct {
 	LostForGood int     // that hosts held as they left
 	Rebuilt     float64 // made of what helpers sent, whether or not they were finished
 	Reseated    int     // seated from the trash, with no transfer
+	Levelled    int     // likewise, in place of a sound holder
 
 	Held           Spread // now
 	Used           Spread // that, and the trash that does not give way yet
@@ -92,6 +93,9 @@ func (r *Report) Print(w io.Writer) {
 	line("with its day's trash", "%v", r.Used)
 	if r.LostForGood > 0 {
 		line("shelves sent", "%.2f for each of %d lost for good; %d more were seated with no transfer", r.SentForEachLost(), r.LostForGood, r.Reseated)
+	}
+	if r.Levelled > 0 {
+		line("seats levelled", "%d, which is %.2f of them a day", r.Levelled, float64(r.Levelled)/float64(p.Groups*p.Code.N)/p.Days)
 	}
 	if len(r.volunteers) > 0 {
 		line("sent in a month", "%v", r.Sent)

@@ -13,7 +13,7 @@ type Event struct {
 	Kind         Kind
 	Host         group.HostNum // numbers are reused: see [Forgotten]
 	Region       int
-	Group, Index int // for Seated and Dropped
+	Group, Index int // for Seated, Dropped and GaveWay
 }
 
 // Kind is what happened.
@@ -27,6 +27,7 @@ const (
 	Dropped               // it lost a shelf, and said nothing
 	Corrupted             // it will not own up to that
 	Banned
+	GaveWay   // its seat is about to go back to a standby, to level them
 	Forgotten // its number may go to another
 )
 

@@ -152,7 +152,7 @@ func (w *world) reviewStanding(h *host, now judge.Time) {
 		wa.returning, wa.challenged = true, true
 		wa.file.Returned(now)
 	case wa.file.Settled() && !wa.file.Gone(now):
-		if h.standing, wa.returning = good, false; h.held == 0 { // It joins anew.
+		if h.standing, h.backAt, wa.returning = good, w.now, false; h.held == 0 { // It joins anew.
 			h.goodSince = w.now
 		}
 		w.stir(h)

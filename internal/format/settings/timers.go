@@ -220,6 +220,9 @@ func (d Deadline) FileCheckLife() time.Duration { return time.Duration(d) / 2 }
 // SpreadAfter is how long the swarm's shape must hold before groups are spread more widely.
 func (d Deadline) SpreadAfter() time.Duration { return d.Day() / 4 }
 
+// LevelAfter is how long a host must have been back, or must wait after a failure, before its standbys take sound seats.
+func (d Deadline) LevelAfter() time.Duration { return time.Duration(d) / 2 }
+
 // LowRiskRetry is the longest pause after a host has been late with a move on which no acknowledged slot depends, and has failed it.
 func (d Deadline) LowRiskRetry() time.Duration { return d.Day() / 6 }
 

@@ -76,3 +76,21 @@ func BySide(all []Means, typical Means, seatsOf func(side uint8) int64) (bySide 
 	}
 	return bySide
 }
+
+// Surplus returns by what share of the level a machine's seats are above its part, or below it if that is negative. It is zero
+// for a machine that is near its part, so one that takes seats until it is no longer below does not become one that gives them.
+//
+// A link is its host's own word, so it can only bring the surplus nearer to zero. No boast earns a seat, and no modesty sheds one.
+func (m Means) Surplus(seats int, typical Means) float64 {
+	level, link := float64(max(1, typical.Shelves)), m.link(typical)
+	over := float64(seats) - level*max(1, link)
+	under := float64(seats) - level*min(1, link)*nearPart + MostTakenBack
+	return (max(0, over) + min(0, under)) / level
+}
+
+const (
+	// MostTakenBack is how many seats a host's standbys may take back before its seats are counted again.
+	MostTakenBack = 4
+	// nearPart is the share of its part at which a machine takes no more back. From 0.8 to 1, homes admit the same.
+	nearPart = 0.9
+)

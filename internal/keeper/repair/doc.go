@@ -44,5 +44,6 @@
 // trouble of its own, such as a lost quorum, which never ends a rebuild.
 //
 // Moves also spread out the groups that were placed when the swarm was smaller, and replace the hosts
-// that stand in where the rules on invitations want others (spread.go).
+// that stand in where the rules on invitations want others (spread.go). In the calm they give seats back to standbys on
+// emptier hosts (level.go).
 package repair

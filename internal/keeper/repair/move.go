@@ -29,6 +29,7 @@ type move struct {
 	calledOff  bool          // the seat no longer needed it, as when its holder came back
 	answered   func()        // if not nil, is told when the order has been answered, or has failed
 	inRing     bool          // it is one of the moves that undo a ring, and not the planner's
+	levels     bool          // it gives a sound seat back to its standby, and is not the planner's either
 	// The packing list that was sent with the order. Files that join the list later are holes in the new
 	// shelf, so that a list that keeps growing cannot keep the other files from being repaired.
 	contents group.Contents
@@ -144,7 +145,7 @@ func (s *Service) endRebuild(ctx context.Context, mv *move) {
 	} else if mv.calledOff { // Until now readers were told of the shelf as a rebuild.
 		s.noteSeatless(ctx, mv, mv.To)
 	}
-	if mv.seated != nil {
+	if mv.seated != nil && !mv.levels { // Levelling would have full hosts list their shelves without end, so it waits for their routine.
 		s.noteSeatless(ctx, mv, mv.Holder)
 		s.members.MonitorOf(mv.Holder).RequestInventory()
 	}
@@ -186,7 +187,7 @@ func (s *Service) currentNeed(mv *move) (*group.Record, seats.Need, error) {
 	} else if !v.Ours(rec.ID) {
 		return nil, seats.Need{}, errNotOurs
 	}
-	need, ok := v.NeedOf(rec, mv.Shelf.Index, v.Holder)
+	need, ok := s.needOf(v, rec, mv, v.Holder)
 	need = duringScan(v, need)
 	if !ok || !mv.Meets(need) || mv.Surplus.Load() {
 		return nil, seats.Need{}, errCancelled

@@ -58,26 +58,33 @@ func (s *Service) sendOrder(ctx context.Context, mv *move, rec *group.Record, be
 		return err
 	}
 	mv.labelOrder, mv.Bytes = rec.Version, rec.Contents.Span
-	// The host may have another of the group's shelves in its trash, and reads that as any other source.
-	ownShelf := func(s api.Source) bool { return s.Peer.ID == mv.to.Peer.ID && s.Index == mv.Shelf.Index }
-	v := s.View()
-	sources := slices.DeleteFunc(s.groups.RepairSources(v, rec), ownShelf)
-	elsewhere := mv.list // The old shelves of a rescue are sources even once k of its seats are held, in case one of those lies.
-	if !rec.Rescue {
-		elsewhere = seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))
+	order := api.RebuildOrder{
+		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, WriteOffs: rec.WriteOffs,
+		Extra: mv.Yields, Beside: beside, Standby: mv.Standby,
+	}
+	if !mv.levels {
+		s.addSources(&order, mv, rec)
 	}
 	if mv.MayBeDone {
 		mv.earlyProof = s.proveEarly(ctx, mv, rec)
 	}
-	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
-		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
-		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, elsewhere),
-		Extra: mv.Yields, Beside: beside, Standby: mv.Standby, Permit: s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code),
-	})
-	if err != nil {
+	if _, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, order); err != nil {
 		return s.orderFailed(ctx, mv, err)
 	}
 	return nil
+}
+
+// addSources tells a move's host where to get the slots that it lacks.
+func (s *Service) addSources(order *api.RebuildOrder, mv *move, rec *group.Record) {
+	// The host may have another of the group's shelves in its trash, and reads that as any other source.
+	ownShelf := func(s api.Source) bool { return s.Peer.ID == mv.to.Peer.ID && s.Index == mv.Shelf.Index }
+	v := s.View()
+	order.Sources = slices.DeleteFunc(s.groups.RepairSources(v, rec), ownShelf)
+	elsewhere := mv.list // The old shelves of a rescue are sources even once k of its seats are held, in case one of those lies.
+	if !rec.Rescue {
+		elsewhere = seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))
+	}
+	order.Copies, order.Permit = s.otherCopies(v, rec, elsewhere), s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code)
 }
 
 // makeRoom asks the move's host to hand over its stray shelf of the same group. Handovers usually wait until

@@ -39,6 +39,9 @@ type Service struct {
 	movedProofs recent.Times[node.HostInGroup] // when each lately moved shelf was proved
 	askedDamage recent.Times[node.HostInGroup] // when each shelf with known damage was last asked about it
 	ringChecks  recent.Times[group.ShelfID]    // when a ring was last looked for behind each seat
+
+	failedTakers   recent.Times[group.HostNum]    // when each host last failed a levelling move
+	failedStandbys recent.Times[node.HostInGroup] // and when each shelf did
 }
 
 // Deps are the services that repair calls.
@@ -74,7 +77,7 @@ func New(n *node.Node, deps Deps) *Service {
 	return s
 }
 
-// Tick wakes [Service.Run], and now and then starts a search for misplaced shelves.
+// Tick wakes [Service.Run], and now and then starts a search for misplaced shelves and uneven seats.
 func (s *Service) Tick(v *view.View) {
 	if v.Session != 0 {
 		s.findMisplaced(v)

@@ -38,13 +38,16 @@ type badlyPlaced struct {
 
 // findMisplaced scans this keeper's groups from time to time. Crowded groups wait until any storm is over, and
 // the swarm's shape has held for a while, since machines that have only just joined may soon leave.
-// Stand-ins do not wait.
+// Stand-ins do not wait. Each scan is also a turn of levelling.
 func (s *Service) findMisplaced(v *view.View) {
 	now := s.SteadyTime()
 	if now < s.spreader.next {
 		return
 	}
 	s.spreader.next = now + s.Deadline.Move()
+	if s.mayLevel(v) && s.Catalog.Standbys() > 0 {
+		s.Tasks.Start(levelTask, nil, s.level)
+	}
 	settled := !s.load.InStorm() && now-v.Shaped >= s.Deadline.SpreadAfter()
 	if v.Phase == view.Scanning || !settled && !v.MayHaveStandIns() {
 		s.spreader.found.Store(nil)

@@ -32,7 +32,7 @@ func (s *Service) proveAndSwap(ctx context.Context, mv *move, holes []int64) err
 	built, err := s.prove(ctx, mv, rec, holes)
 	if err != nil {
 		return err
-	} else if len(holes) == 0 {
+	} else if len(holes) == 0 && !mv.levels {
 		s.scheduler.noteProved(mv)
 	}
 	return s.seat(ctx, mv, rec, built)
@@ -138,7 +138,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 		if s.RepairsWait(v) || v.Phase == view.Scanning && !mv.inPlace() || v.Generation.Number != s.Catalog.Generation().Number {
 			return errCancelled // The catalog may have been rolled back since the plan, so the seat may only seem lost.
 		}
-		need, ok := v.NeedOf(rec, built.Index, func(group.HostNum) seats.Holder { return holder })
+		need, ok := s.needOf(v, rec, mv, func(group.HostNum) seats.Holder { return holder })
 		if !ok || !mv.Meets(need) || rec.Seats[built.Index] != from || successor.Standing != api.Good && !need.LacksSlots() {
 			return errCancelled
 		}
@@ -153,7 +153,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 			}
 			built.Holes = slices.Concat(built.Holes, list.Without(mv.list).Offsets())
 		}
-		standsBy = shelves.StandsBy(rec, need) && old.Blameless(s.Self.Trust()) // An open complaint is no verdict, and absence draws them.
+		standsBy = (mv.levels || shelves.StandsBy(rec, need)) && old.Blameless(s.Self.Trust()) // An open complaint is no verdict, and absence draws them.
 		if swapped, err = seats.Swap(rec, built, need); swapped {
 			seats.KeepDate(rec, need, s.Deadline, time.Now())
 			rec.ShareWaived = rec.ShareWaived || mv.Limits.PerRegion > placement.Ideal(rec.Code).PerRegion
@@ -167,7 +167,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 	if swapped {
 		s.movedProofs.Set(node.HostInGroup{Group: rec.ID, Host: built.Host})
 		mv.seated = rec
-		s.Log.Info("shelf moved", "group", rec.ID, "index", built.Index, "from", old.Peer.ID.Short(), "host", successor.Peer.ID.Short(), "holes", holes, "standby", mv.Standby)
+		s.Log.Info("shelf moved", "group", rec.ID, "index", built.Index, "from", old.Peer.ID.Short(), "host", successor.Peer.ID.Short(), "holes", holes, "standby", mv.Standby, "levels", mv.levels)
 	}
 	if !swapped || holes > 0 {
 		return fmt.Errorf("%w: %d of %d files could not be rebuilt", errHoles, len(built.Holes), rec.Contents.Files)

@@ -45,7 +45,7 @@ const (
 	Departing                   // it is good, and its host wants to leave, has no room for it, is out of reach, or may be a thief's
 	Holed                       // it is good, but for some slots
 	AtRisk                      // its host is silent, or its answer is overdue. It may be rebuilt, but not yet change hands
-	Misplaced                   // it is good, but shares a machine or a region with too many of its group
+	Misplaced                   // it is good, but shares a machine or a region with too many of its group, or its standby has a far emptier host
 )
 
 // Need is a shelf that needs work.

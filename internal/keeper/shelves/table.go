@@ -6,7 +6,7 @@
 // files, and from the rebuilds that they show: see [Of].
 //
 //	a drawn host:    Building -> Seated
-//	a seat is lost:  Seated -> Away -> Standby     only for absence or slowness: see [StandsBy]
+//	a seat is lost:  Seated -> Away -> Standby     only for absence or slowness (see [StandsBy]), or to level the seats
 //	                 Seated -> Stray               for any other reason
 //	it is won back:  Standby -> Seated             by a move, with its proof
 //

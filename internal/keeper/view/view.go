@@ -207,9 +207,9 @@ func (v *View) HeldByEach() int64 { return v.Holdings.Bytes / int64(max(1, v.Hol
 // repair and look-ups read.
 func (v *View) Weigh() {
 	answering, onMachine := make([]*Host, 0, len(v.Hosts)), make(map[string]int, len(v.Hosts))
-	guestsOn := map[string]int{}
+	guestsOn, seatsOn := map[string]int{}, make(map[string]int, len(v.Hosts))
 	for h := range v.All() {
-		if !h.Answering() {
+		if seatsOn[h.Machine] += h.Shelves - h.Unfilled; !h.Answering() {
 			continue
 		} else if answering = append(answering, h); h.Guest {
 			guestsOn[h.Machine]++
@@ -265,6 +265,7 @@ func (v *View) Weigh() {
 			Slow: h.Status.Standing == api.Slow || h.SlowLink, Up: h.Status.Up,
 			Free: h.Status.Free, Unwritable: h.Status.Unwritable, Shedding: h.Status.Shed != 0, Spare: h.Status.Spare, Orders: h.Status.Orders,
 			AsOf: h.StatusAt, StatusCount: h.Status.Replies, MostlyDown: h.MostlyDown, BanWaits: h.Record.BanWaits(), ForLosses: v.Room.forLosses(h),
+			Seats: h.Shelves - h.Unfilled, Surplus: h.means(0).Surplus(seatsOn[h.Machine], typicals[h.Side.Number]),
 		}
 	}
 }

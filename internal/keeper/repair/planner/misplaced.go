@@ -12,8 +12,7 @@ import (
 // while the group needs any other work. Regions do not count: a label is a host's own word, and other
 // hosts' labels must not take a good shelf away.
 func (s Swarm) Misplaced(rec *group.Record) (seats.Need, bool) {
-	absent := func(seat group.Seat) bool { return !s.host(seat.Host).answering() || s.host(seat.Host).OutOfReach }
-	if rec.Stage != group.Indexed || len(rec.Faults) > 0 || slices.ContainsFunc(rec.Seats, absent) {
+	if !s.isAtRest(rec) {
 		return seats.Need{}, false
 	}
 	surplus, onMachine := -1, make(map[string]int, len(rec.Seats))
@@ -30,4 +29,10 @@ func (s Swarm) Misplaced(rec *group.Record) (seats.Need, bool) {
 		return seats.Need{}, false
 	}
 	return needToMove(rec, surplus, seats.Misplaced), true
+}
+
+// isAtRest reports whether a group is closed, has no fault, and has all of its holders in reach.
+func (s Swarm) isAtRest(rec *group.Record) bool {
+	absent := func(seat group.Seat) bool { return !s.host(seat.Host).answering() || s.host(seat.Host).OutOfReach }
+	return rec.Stage == group.Indexed && len(rec.Faults) == 0 && !slices.ContainsFunc(rec.Seats, absent)
 }

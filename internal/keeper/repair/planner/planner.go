@@ -5,7 +5,7 @@
 // for a host for each (search.go), within a budget (misses.go). [Planner.End] records how a move went, and backs off the host or the
 // shelf. clock.go keeps a slow or lying host from holding a repair up, and progress.go keeps that from
 // repeating honest work. speed.go measures rebuilds. lastsources.go shares out the links of a group that is down to k slots.
-// standin.go says when a repair may break the rules on invitations and on addresses. standby.go gives a seat back to an old holder.
+// standin.go says when a repair may break the rules on invitations and on addresses. standby.go gives a lost seat back to an old holder, and level.go a sound one.
 //
 // A storm is a loss so large that rebuilds start before the grace is over ([Early]). A shelf is extant if
 // it is still on its holder's disk, so that moving it is less urgent.

@@ -62,6 +62,8 @@ type Host struct {
 	BanWaits        bool    // it would be banned, but for the pause in bans
 	Orders          []Order // of the rebuilds that it has under way
 	ForLosses       int64   // bytes of its room that no shelf may take while that is only at risk
+	Seats           int     // that have files, by the catalog
+	Surplus         float64 // of its machine's seats; see [placement.Means.Surplus]
 
 	// The host's own report, as of a time.
 	Free        int64
