@@ -10,7 +10,7 @@ All runs have seed 1, and each ran once. A shelf that is *sent* counts by its by
 
 ## What is modelled
 A displaced shelf goes to the trash when its host is back, and is then a standby. It keeps its room for a day, then gives way, the oldest first, and is gone after a week.
-Seating it costs its host one read. A host that returns with no seat is a newcomer, as in the keeper. Standbys never rot, and no file is added to their groups.
+Seating it costs its host one read. A host that returns with no seat is a newcomer, as we [wrongly](levelling-the-seats.md) took it to be in the keeper. Standbys never rot, and no file is added to their groups.
 
 A day of 2,000 hosts at the true weight takes 40 s. A profile is flat: over half is the real planner, waiting for memory. So the counts below use fewer shelves for each host.
 

@@ -44,7 +44,7 @@ The hope was that a wrong guess would now cost only traffic, so that the saved s
 Those need a seat that can have two audited holders, or a change to P33.
 
 ## What is left
-- A host that returns with no seat left is a newcomer again, so its standbys count towards a group's limit on newcomers.
+- A host that returns with no seat left is a newcomer again, but only until its first inventory, since its strays' labels have its age. This entry and the model [had missed that](levelling-the-seats.md).
 - When no host has any link to spare, the planner's round ends early, and seats with standbys wait in the queue with the rest.
 - A draw for another seat of the group may take a standby's host, which then cannot have its own seat back. That matters only in a small swarm.
 - A lost catalog forgets who stood by.

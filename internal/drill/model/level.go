@@ -17,8 +17,7 @@ func (w *world) levelSeats(rng *rand.Rand) {
 	}
 	for _, h := range w.hosts {
 		if h != nil {
-			seen := &w.swarm.Hosts[h.num]
-			seen.Seats, seen.Surplus = h.held, w.means(h).Surplus(h.held, w.typicals[h.side.Number])
+			w.countSeats(h)
 		}
 	}
 	w.turns++
@@ -33,7 +32,7 @@ func (w *world) levelSeats(rng *rand.Rand) {
 		for _, moves := range swarm.Levelling(rng, w.turns, w.standbysToSeat) {
 			for _, mv := range moves {
 				s, to := seatOf(mv.Shelf), w.hosts[mv.To]
-				if g := &w.groups[s.group()]; to.up() && g.dropped&s.bit() == 0 {
+				if g := &w.groups[s.group()]; to.up() && w.hosts[mv.Holder].up() && g.dropped&s.bit() == 0 && swarm.LevellingMove(&g.Record, s.index(), to.num) != nil {
 					g.Version++
 					g.Seats[s.index()] = group.Seat{Host: to.num, Since: g.Version}
 					w.links[to.num].written += float64(w.ShelfSize) + proofs/w.costs.write
@@ -42,6 +41,11 @@ func (w *world) levelSeats(rng *rand.Rand) {
 			}
 		}
 	}
+}
+
+func (w *world) countSeats(h *host) {
+	seen := &w.swarm.Hosts[h.num]
+	seen.Seats, seen.Surplus = h.held, w.means(h).Surplus(h.held, w.typicals[h.side.Number])
 }
 
 func (w *world) standbysToSeat(num group.HostNum) (shelves []group.ShelfID) {
@@ -65,6 +69,8 @@ func (w *world) takeBack(s seat, from, to *host) {
 	w.untrash(to, s)
 	w.hold(from, -1)
 	w.give(s, to)
+	w.countSeats(from)
+	w.countSeats(to)
 	w.stir(from)
 	w.stir(to)
 }

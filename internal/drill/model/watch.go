@@ -152,8 +152,8 @@ func (w *world) reviewStanding(h *host, now judge.Time) {
 		wa.returning, wa.challenged = true, true
 		wa.file.Returned(now)
 	case wa.file.Settled() && !wa.file.Gone(now):
-		if h.standing, h.backAt, wa.returning = good, w.now, false; h.held == 0 { // It joins anew.
-			h.goodSince = w.now
+		if h.standing, h.backAt, wa.returning = good, w.now, false; h.held == 0 && len(h.trash.away) == 0 {
+			h.goodSince = w.now // It joins anew. Otherwise its inventory shows a stray, whose label has its age.
 		}
 		w.stir(h)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
@@ -119,7 +120,9 @@ func (s *Service) awaitCheck(ctx context.Context, mv *move) error {
 // levellingNeed returns a levelling move's need, if the move may still be made.
 func (s *Service) levellingNeed(v *view.View, rec *group.Record, mv *move) (seats.Need, bool) {
 	standsBy := s.Catalog.SparesIn(rec.ID).StateOf(mv.Shelf.Index, mv.To) == shelves.Standby
-	if !standsBy || !s.mayLevel(v) || s.Catalog.HasEnded(rec) || mv.Shelf.Index >= len(rec.Seats) {
+	// Many standbys may be after one holder's seats, and the view's counts are too old to stop them in time.
+	fuller := s.Catalog.ShelfCount(mv.Holder) > s.Catalog.ShelfCount(mv.To)+placement.MostTakenBack
+	if !standsBy || !fuller || !s.mayLevel(v) || s.Catalog.HasEnded(rec) || mv.Shelf.Index >= len(rec.Seats) {
 		return seats.Need{}, false
 	} else if now := v.Swarm.LevellingMove(rec, mv.Shelf.Index, mv.To); now != nil {
 		return now.Need, true

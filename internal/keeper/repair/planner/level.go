@@ -71,11 +71,14 @@ func (s Swarm) takeBack(to group.HostNum, standbys []group.ShelfID, most int, ta
 }
 
 // LevellingMove returns the move by which a host that has a seat's standby takes that seat back, or nil if it may not now.
-// The group must need no other work, and the host must meet the limits that a new group is tried under first.
+// The group must need no other work, and no limit of placement is loosened.
 func (s Swarm) LevellingMove(rec *group.Record, index int, to group.HostNum) *Move {
 	taker, holder := s.host(to), s.host(rec.Seats[index].Host)
-	limits := s.LimitsOf(rec.Code).StrictFirst(rec.Code)[0]
-	if !taker.mayGain() || holder.Surplus <= 0 || holder.Seats <= taker.Seats+placement.MostTakenBack ||
+	limits := s.LimitsOf(rec.Code)
+	// A repair may need the group's seats for newcomers, or the room that this shelf would have left once its day in the trash was over.
+	if taker.Newcomer && limits.Newcomers < rec.Code.N || taker.Free < int64(taker.Seats)*rec.Contents.Span {
+		return nil
+	} else if !taker.mayGain() || holder.Surplus <= 0 || holder.Seats <= taker.Seats+placement.MostTakenBack ||
 		!taker.suits(rec.Code, index) || rec.IndexOf(to) >= 0 || !limits.Admits(s.Seated(rec, index), taker.Host) || !s.needsNoWork(rec) {
 		return nil
 	}

@@ -26,7 +26,7 @@ type uneven struct {
 	had   int // seats
 }
 
-func newUneven(t *testing.T) uneven {
+func newUneven(t *testing.T, age time.Duration) uneven {
 	s := uneven{Swarm: rig.StartUnfoundedSwarm(t, rpctest.NewNetwork(), 4, 0, quorumtest.Deadline, false)}
 	s.Keeper.Stop()
 	s.Keeper.Configure = func(cfg *keeper.Config) { cfg.Settings.ShelfSize = 4 << 10 }
@@ -38,6 +38,7 @@ func newUneven(t *testing.T) uneven {
 	s.AddHosts(6)
 	s.AwaitGoodHosts()
 	s.SendEndWait(api.EndWaitRequest{NewNetwork: true})
+	time.Sleep(age)
 	for range 24 {
 		s.files = append(s.files, s.Put(32<<10))
 	}
@@ -77,7 +78,7 @@ func (s uneven) onOrders(first func()) {
 
 func TestAHostThatIsBackTakesSeatsFromFullerOnesWithNothingSent(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newUneven(t)
+		s := newUneven(t, quorumtest.Deadline.Day()) // The host joins anew, and must not count as a newcomer.
 		before := s.seating()
 		s.Start(s.away)
 		s.wait(3)
@@ -133,7 +134,7 @@ func TestAStandbyThatCannotProveEverySlotTakesNoSoundSeat(t *testing.T) {
 		"it forges its proofs": func(s uneven) { s.PutFrontOn(s.away).Proxy.Behave(liar.Conduct{Vice: liar.Forge}) },
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
-			s := newUneven(t)
+			s := newUneven(t, 0)
 			before := s.seating()
 			s.Start(s.away)
 			spoil(s)
