@@ -5,6 +5,8 @@
 - **Choice.** The last. To wait spends the deadline, surplus slots need a new format, and to give a seat back at once only sends the other copy to the trash.
 - **Figure.** On real processes a standby of 16.8 MB was seated for 21 to 24 kB down and 17 to 18 kB up: 0.25% together, against a bar of 5% and an aim of 1%.
 
+Later, standbys also came to [take sound seats back](levelling-the-seats.md).
+
 ## It is only a move
 A rebuild order already brought a shelf back from the trash, checked each slot against its root, fetched what was missing, and took the current list and the commit notes.
 So a standby needed no call of its own. The planner asks its host before it draws one, and the proof, the placement checks and the swap are those of any move. A standby that has rotted, or lacks files that were listed since, is sent just those slots.
@@ -42,7 +44,7 @@ The hope was that a wrong guess would now cost only traffic, so that the saved s
 Those need a seat that can have two audited holders, or a change to P33.
 
 ## What is left
-- A host that returns with no seat left is a newcomer again, so its standbys count towards a group's limit on newcomers.
+- A host that returns with no seat left is a newcomer again, but only until its first inventory, since its strays' labels have its age. This entry and the model [had missed that](levelling-the-seats.md).
 - When no host has any link to spare, the planner's round ends early, and seats with standbys wait in the queue with the rest.
 - A draw for another seat of the group may take a standby's host, which then cannot have its own seat back. That matters only in a small swarm.
 - A lost catalog forgets who stood by.

@@ -85,7 +85,8 @@ If interrupted, it prints the figures so far.`,
 	f.Float64Var(&p.Disks.LaneSeeks, "lane-seeks", p.Disks.LaneSeeks, "`seeks` for each MB of a lane that is sent")
 	f.Float64Var(&p.Disks.StandInSeeks, "stand-in-seeks", p.Disks.StandInSeeks, "`seeks` for each MB that a stand-in sends")
 	f.Float64Var(&p.Disks.WriteSeeks, "write-seeks", p.Disks.WriteSeeks, "`seeks` for each MB that is rebuilt")
-	f.Float64Var(&p.Disks.Busy, "disk-busy", p.Disks.Busy, "`share` of a disk's time that other work takes")
+	f.Float64Var(&p.Disks.ProofSeeks, "proof-seeks", p.Disks.ProofSeeks, "`seeks` for each slot in a proof period")
+	f.Float64Var(&p.Disks.Busy, "disk-busy", p.Disks.Busy, "`share` of a disk's time that readers and the scrub take")
 	f.Float64Var(&p.Disks.Usable, "disk-usable", p.Disks.Usable, "`share` of the rest that repair can fill")
 
 	f.Float64Var(&p.Churn, "churn", p.Churn, "`share` of the hosts that leave each day")
@@ -93,6 +94,7 @@ If interrupted, it prints the figures so far.`,
 	f.Float64Var(&p.Outages, "long-outages", p.Outages, "`share` a day that are silent for longer, up to two deadlines")
 	f.StringVar(&mix, "outages", mix, "a further `mix` of reboots, lost lines and sleep: "+outages.Names())
 	f.BoolVar(&p.Standbys, "standbys", p.Standbys, "give a seat back to a host that still has its shelf")
+	f.BoolVar(&p.Level, "level", p.Level, "let such a host take its seat from a fuller one, as keepers do")
 	f.Float64Var(&p.Cheats, "cheats", p.Cheats, "`share` a day that drop shelves, and lie, stall or own up")
 	f.Float64Var(&p.Spells, "spells", p.Spells, "`share` a day that answer late for a while")
 	f.Float64Var(&p.FirstStorm, "first-storm", p.FirstStorm, "the `day` on which a region first leaves; -1 for never")

@@ -37,6 +37,7 @@ type Params struct {
 	Sides     int     // zero for an open network
 	FirstSide float64 // its share of the hosts; zero for an equal one
 	Standbys  bool    // planners are told of them
+	Level     bool    // and they take their seats back from fuller holders
 
 	// Shares of the hosts, each day.
 	Churn   float64 // leave without a word, and are replaced by empty ones
@@ -62,7 +63,7 @@ func Target() Params {
 		Days: 30, Deadline: time.Duration(settings.DefaultDeadline), Code: code,
 		Hosts: 40_000, Regions: 20, Groups: 1_000_000, Keepers: 4,
 		ShelfSize: 250e6, Files: 60, Space: 300e9,
-		Link: 100 * unit.Mbit, Spread: 1, SlowShare: 0.05, SlowSpeed: 0.2, Usable: 0.85, Disks: usualDisks, Standbys: true,
+		Link: 100 * unit.Mbit, Spread: 1, SlowShare: 0.05, SlowSpeed: 0.2, Usable: 0.85, Disks: usualDisks, Standbys: true, Level: true,
 		Churn: 0.1, Reboots: 1.0 / 7, Outages: 0.005, Cheats: 0.001, Spells: 0.002,
 		FirstStorm: 0.1, StormEvery: 9.9, StormRegions: 1, Over: 1.0 / 3,
 	}
@@ -82,7 +83,7 @@ func (p Params) validate() error {
 		return fmt.Errorf("--sides is 0, or from 2 to %d, and --first-side lies between 0 and 1", identity.MaxSides)
 	case p.Disks.Hard && p.Code.Kind != erasure.Lanes:
 		return errors.New("--hard-disks knows only the costs of --code lanes")
-	case p.Disks.Hard && (min(p.Disks.LaneSeeks, p.Disks.StandInSeeks, p.Disks.WriteSeeks, p.Disks.Busy) < 0 || p.Disks.Busy >= 1 || p.Disks.Usable <= 0 || p.Disks.Usable > 1):
+	case p.Disks.Hard && (min(p.Disks.LaneSeeks, p.Disks.StandInSeeks, p.Disks.WriteSeeks, p.Disks.ProofSeeks, p.Disks.Busy) < 0 || p.Disks.Busy >= 1 || p.Disks.Usable <= 0 || p.Disks.Usable > 1):
 		return errors.New("--disk-busy and --disk-usable lie between 0 and 1, and seeks must not be below zero")
 	case p.Code.N > maxSeats || p.Hosts < 2*p.Code.N:
 		return errors.New("--n must be at most 64, and --hosts at least twice that")

@@ -31,6 +31,7 @@ type Report struct {
 	LostForGood int     // that hosts held as they left
 	Rebuilt     float64 // made of what helpers sent, whether or not they were finished
 	Reseated    int     // seated from the trash, with no transfer
+	Levelled    int     // likewise, in place of a sound holder
 
 	Held           Spread // now
 	Used           Spread // that, and the trash that does not give way yet
@@ -47,6 +48,7 @@ type Storm struct {
 	Held  Spread // as it began
 	Heals
 	Before, After time.Duration // admission's forecasts
+	Admitted      float64       // how many times the swarm's files keepers would have taken, as it began
 }
 
 func newReport(p Params) Report {
@@ -92,6 +94,9 @@ func (r *Report) Print(w io.Writer) {
 	if r.LostForGood > 0 {
 		line("shelves sent", "%.2f for each of %d lost for good; %d more were seated with no transfer", r.SentForEachLost(), r.LostForGood, r.Reseated)
 	}
+	if r.Levelled > 0 {
+		line("seats levelled", "%d, which is %.2f of them a day", r.Levelled, float64(r.Levelled)/float64(p.Groups*p.Code.N)/p.Days)
+	}
 	if len(r.volunteers) > 0 {
 		line("sent in a month", "%v", r.Sent)
 		line("received in a month", "%v", r.Received)
@@ -107,6 +112,7 @@ func (r *Report) Print(w io.Writer) {
 		line(fmt.Sprintf("storm on day %.1f", s.Day), "%d hosts, %v; forecast %v, and afterwards %v", s.Hosts, &s.Heals, round(s.Before), round(s.After))
 		line("  in short", "%.2f%% of the shelves healed in %.2f of the deadline; the median host held %.2f times the mean, and p99 %.2f",
 			100*float64(s.Shelves)/float64(p.Groups*p.Code.N), float64(s.Longest)/float64(p.Deadline), s.Held.Median/s.Held.Mean, s.Held.P99/s.Held.Mean)
+		line("  at 40,000 hosts", "%.2f PB held, and keepers would admit %.2f", p.atTarget()/1e15, s.Admitted*p.atTarget()/1e15)
 	}
 	line("still missing", "%d shelves", r.Unhealed)
 	line("heal time", "%v, %.2f of the deadline", round(r.HealTime()), float64(r.HealTime())/float64(p.Deadline))
