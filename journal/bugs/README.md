@@ -709,7 +709,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3251](b3251-calls-hung-behind-a-link-that-drops-large-packets.md) | behind a link that drops large packets, calls hung for over twelve minutes and then blamed hosts | fixed |
 | [B3260](b3260-an-unmarked-retry-was-dated-late.md) | with an old aws-cli, a sync could keep the old bytes of a file that is rewritten while its upload is retried | fixed |
 | [B3261](b3261-names-of-refuses-a-granted-operators-name.md) | `--names-of` did not take the name of an operator that made its own key | fixed |
-| [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | if the keepers' clocks are put back while all are down, `stat` can say `held` of slots that have long had no proof | **partly fixed** |
+| [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | if the keepers' clocks are put back while all are down, `stat` could say `held` of slots that have long had no proof | fixed |
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
 | [B3281](b3281-host-leave-waited-for-a-successor-out-of-reach.md) | `host leave` waited in silence for a successor that it could not call | fixed |
 | [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | after a lost catalog, a host that lacks some slots can be replaced before it is told to rebuild them | **open** |
@@ -798,7 +798,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5050](b5050-an-old-host-and-a-returning-disk.md) | after all keepers restart, `status` no longer warns of a host whose program is too old | **partly fixed** |
 | [B5051](b5051-no-relays-among-nearby-hosts.md) | among nearby hosts of a private network, `put` sends nearly four times the file, however slow its uplink | **open** |
 | [B5060](b5060-a-full-server-walked-its-callers.md) | a full server walked every caller's address for each new connection | fixed |
-| [B5061](b5061-the-model-hides-uneven-seats.md) | `drill model` makes repair among home machines look about twice as quick as it would be | **open** |
+| [B5061](b5061-the-model-hides-uneven-seats.md) | `drill model` made repair among home machines look about twice as quick as it would be | fixed |
 | [B5062](b5062-linux-cut-prefetches-short.md) | Linux cut each prefetch short on a disk with a low limit | fixed |
 | [B5100](b5100-stores-took-the-reserve-in-an-outage.md) | stores took the room for repairs while only n hosts were heard | fixed |
 | [B5101](b5101-a-host-that-joined-stopped-all-stores.md) | one host that joined n half-full hosts stopped all their stores | fixed |
@@ -825,7 +825,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5163](b5163-a-true-restore-was-ignored-on-a-lost-catalog.md) | a true `--restored` was ignored on a catalog that had been lost before | fixed |
 | [B5164](b5164-end-wait-took-the-keepers-silence-for-the-hosts.md) | `end-wait` took the keepers' own silence for the hosts' | fixed |
 | [B5165](b5165-status-missed-a-member-whose-writes-stalled.md) | `status` did not warn of a member that got heartbeats and no writes | fixed |
-| [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file can pass the keepers' checks as a permanent one | **open** |
+| [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file could pass the keepers' checks as a permanent one | fixed |
 | [B5181](b5181-a-file-stored-again-under-a-new-code.md) | a lost file that is stored again after a change of code still counts as unreadable, and its last old host cannot leave | **open** |
 | [B5182](b5182-a-restart-without-a-quorum-forgot-the-copies.md) | a keeper with no quorum forgot its copies at a restart, and files were then lost | fixed |
 | [B5183](b5183-an-ended-file-comes-back-for-good.md) | after a lost catalog, one old piece of an expired file can come back for good, and keep its host from leaving | **open** |
