@@ -30,7 +30,7 @@ A liar can go on showing such an order, as it can one for an early rebuild that 
 
 ## The judges, and P341
 `not-robbed` forbade this move. It now allows a change of hands with no fault of the holder's only if all of these hold, and `TestASoundSeatMayGoOnlyToAnEmptierStandbyThatKeptItsShelf` breaks each in turn:
-1. An acknowledgement or a report has had the new holder in that very seat. So no drawn host, and no loser of a race, can pass.
+1. An acknowledgement or a report has had the new holder in that very seat. So no drawn host can pass. Simulator seed 5300222 had a standby that had held its seat only while no keeper gave reports. So it will also do if the seat changed hands between two reports, while that host had the slot and was silent for a grace.
 2. By the sweeps of its disk it has had the slot whole ever since, on its shelf or in its trash. So it was sent nothing.
 3. It may have the seat by its invitation and side, and no holder of the group was silent throughout.
 4. The old holder had shelves of five more groups than the new one had seats in.

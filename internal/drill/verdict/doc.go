@@ -144,7 +144,8 @@
 //   - The same holds when a seat goes back to an earlier holder, which has stood by. A report that names one is taken
 //     for stale only within a grace of the change, or if a keeper has been at fault since.
 //   - A seat may also go back to level the seats, if all of these hold. A report or an acknowledgement has had the new holder
-//     in that seat. It has had the slot whole ever since, on its shelf or in its trash, and may have the seat. No holder of the group was silent
+//     in that seat, or the seat changed hands between two reports while that host had the slot and was silent for a grace.
+//     It has had the slot whole ever since, on its shelf or in its trash, and may have the seat. No holder of the group was silent
 //     throughout. And the old holder had shelves of at least five more groups than the new one had seats in. The old shelf is then judged by "kept" and "trash".
 //   - A host may also lose its seat if no keeper could reach it for four graces, which only keeper-blind-hours does (B1621).
 //   - In a closed network, a stand-in may also lose its seat, but only to a host that may have that seat.

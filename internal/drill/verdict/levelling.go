@@ -20,14 +20,22 @@ func (h *history) levelled(p *placing, old *holding, all map[*placing][]record.S
 		!slices.ContainsFunc(s.Hosts, silent) && h.mostSeats(old.host, when) >= leastSeats(taker, all, when)+leastLead
 }
 
-// lastHeld returns the latest time up to t at which an acknowledgement or a report had a host in a seat.
+// lastHeld returns the latest time up to t at which an acknowledgement or a report had a host in a seat, or it can have had it unseen.
 func (h *history) lastHeld(p *placing, index int, host string, reports []record.Seats, t record.Time) (_ record.Time, had bool) {
-	for _, r := range slices.Backward(reports) {
-		if r.From <= t && r.Hosts[index] == host {
+	for i, r := range slices.Backward(reports) {
+		if r.From <= t && (r.Hosts[index] == host || i > 0 && h.heldBetween(p, index, host, reports[i-1], r)) {
 			return r.From, true
 		}
 	}
 	return p.acked, index < len(p.ackedOn) && p.ackedOn[index] == host
+}
+
+// heldBetween reports whether a seat changed hands between two reports, and a host had the slot then, and was silent for long enough to lose it.
+func (h *history) heldBetween(p *placing, index int, host string, before, after record.Seats) bool {
+	c := newestOn(p.holdings[index], host, after.To)
+	return c >= 0 && before.Hosts[index] != after.Hosts[index] && slices.ContainsFunc(h.under(host, record.Down), func(s record.Span) bool {
+		return min(s.To, after.To).Sub(max(s.From, before.From, p.holdings[index][c].came.From))+h.run.Deadline/120+h.skew >= h.grace
+	})
 }
 
 // keptSince reports whether a host had a slot whole throughout s, on its shelf or in its trash, so that it need not have been sent.

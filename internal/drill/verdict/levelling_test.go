@@ -47,6 +47,11 @@ func TestASoundSeatMayGoOnlyToAnEmptierStandbyThatKeptItsShelf(t *testing.T) {
 			s.gain("e", 0, 25)
 			s.Seats[2].Hosts[0] = "e"
 		}, false},
+		"unless it had it between two reports, and fell silent": {4, 0, func(s *story) {
+			s.gain("e", 0, 20)
+			s.fault("e", 21, 28, down)
+			s.Seats[2].Hosts[0] = "e"
+		}, true},
 		"another holder is silent": {4, 0, func(s *story) { s.fault("b", 20, 90, down) }, false},
 		"the standby is a guest":   {4, 0, func(s *story) { s.invited("-1111 111") }, false},
 		"the seat then goes back":  {4, 0, func(s *story) { s.seats(90, "d", "b", "c") }, false},
