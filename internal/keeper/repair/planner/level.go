@@ -53,7 +53,7 @@ func (s Swarm) takeBack(to group.HostNum, standbys []group.ShelfID, most int, ta
 	}
 	var offered []seat
 	for _, shelf := range standbys {
-		if rec, ours := s.Group(shelf.Group); ours && shelf.Index < len(rec.Seats) {
+		if rec, ours := s.Group(shelf.Group); ours && shelf.Index < len(rec.Seats) && s.leavesEnough(s.host(to), rec) {
 			if surplus := s.host(rec.Seats[shelf.Index].Host).Surplus; surplus > 0 {
 				offered = append(offered, seat{shelf, rec, surplus})
 			}
@@ -75,14 +75,17 @@ func (s Swarm) takeBack(to group.HostNum, standbys []group.ShelfID, most int, ta
 func (s Swarm) LevellingMove(rec *group.Record, index int, to group.HostNum) *Move {
 	taker, holder := s.host(to), s.host(rec.Seats[index].Host)
 	limits := s.LimitsOf(rec.Code)
-	// A repair may need the group's seats for newcomers, or the room that this shelf would have left once its day in the trash was over.
-	if taker.Newcomer && limits.Newcomers < rec.Code.N || taker.Free < int64(taker.Seats)*rec.Contents.Span {
-		return nil
-	} else if !taker.mayGain() || holder.Surplus <= 0 || holder.Seats <= taker.Seats+placement.MostTakenBack ||
+	if !s.leavesEnough(taker, rec) || !taker.mayGain() || holder.Surplus <= 0 || holder.Seats <= taker.Seats+placement.MostTakenBack ||
 		!taker.suits(rec.Code, index) || rec.IndexOf(to) >= 0 || !limits.Admits(s.Seated(rec, index), taker.Host) || !s.needsNoWork(rec) {
 		return nil
 	}
 	return &Move{Need: needToMove(rec, index, seats.Misplaced), To: to, Limits: limits, Standby: true, Yields: true}
+}
+
+// leavesEnough reports whether a host can take a sound seat at no cost to repairs. They may need the group's seats for
+// newcomers, or the room that the shelf would have left once its day in the trash was over.
+func (s *Swarm) leavesEnough(taker *Host, rec *group.Record) bool {
+	return taker.Free >= int64(taker.Seats)*rec.Contents.Span && (!taker.Newcomer || s.LimitsOf(rec.Code).Newcomers >= rec.Code.N)
 }
 
 // mayGain reports whether a host has too few seats, and would be among the first to be drawn.
