@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -28,7 +29,8 @@ import (
 // stormCase describes a storm. [stormCase.bind] says what its fields mean.
 type stormCase struct {
 	k, n, d, hosts, files, mib, shelves, atOnce, piece, turns int
-	mbit, gone, seeks, busy                                   float64
+	mbit, gone, seeks, busy, proofs                           float64
+	seats, links                                              factors
 	long                                                      int64
 	told                                                      bool
 	grace                                                     time.Duration
@@ -43,6 +45,22 @@ var (
 	}
 	flaggedStorm = quickStorm.bind()
 )
+
+// factors are dealt to the hosts in turn. With none, all hosts are alike.
+type factors []float64
+
+func (f *factors) set(list string) error { return json.Unmarshal([]byte("["+list+"]"), f) }
+
+// of returns a host's factor, in times their mean. Every twentieth host is slow, so the turn slips there.
+func (f factors) of(host int) (factor float64) {
+	if len(f) == 0 {
+		return 1
+	}
+	for _, each := range f {
+		factor += each
+	}
+	return f[(host+host/20)%len(f)] * float64(len(f)) / factor
+}
 
 // targetFloor is the share of the deadline that the target's links need when 5% of 2 PB are lost at once.
 const targetFloor = 0.55
@@ -65,6 +83,9 @@ func (c stormCase) bind() *stormCase {
 	flag.IntVar(&c.turns, "storm.turns", c.turns, "reads that a host serves at once; the others are queued")
 	flag.Float64Var(&c.seeks, "storm.seeks", c.seeks, "seeks a second of each hard disk; 0 is a disk that takes no time")
 	flag.Float64Var(&c.busy, "storm.busy", c.busy, "share of a hard disk's time that proofs and other work take, in bursts")
+	flag.Float64Var(&c.proofs, "storm.proofs", c.proofs, "a further share of the mean host's disk, which goes by each host's seats")
+	flag.Func("storm.seats", "that hosts hold, in proportion, such as 4,1,1,1,1", c.seats.set)
+	flag.Func("storm.links", "that hosts have, likewise", c.links.set)
 	flag.Int64Var(&c.long, "storm.long", c.long, "bytes that one seek reads or writes")
 	flag.DurationVar(&c.grace, "storm.grace", c.grace, "of the rebuilds; 0 is none")
 	return &c
@@ -86,6 +107,7 @@ type peer struct {
 	turns    chan struct{}
 	sent     atomic.Int64
 	saidUp   int64
+	seats    float64 // in times the mean
 	disk     *stormDisk
 }
 
@@ -262,13 +284,13 @@ func newStorm(c stormCase, files *swarm) (s *storm, ids []identity.ID, links flo
 	s = &storm{swarm: files, shape: c, peers: map[identity.ID]*peer{}}
 	s.delay = 30 * time.Millisecond
 	for i := range c.hosts {
-		rate := c.mbit * mbit
+		rate := c.mbit * mbit * c.links.of(i)
 		if i%20 == 0 {
 			rate /= 5
 		}
-		p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}, disk: newStormDisk(c), turns: make(chan struct{}, c.turns)}
+		p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}, disk: newStormDisk(c), turns: make(chan struct{}, c.turns), seats: c.seats.of(i)}
 		if p.saidUp = int64(rate); !c.told {
-			p.saidUp = int64(c.mbit * mbit)
+			p.saidUp = int64(c.mbit * mbit * c.links.of(i))
 		}
 		s.peers[p.self.ID()], ids, links = p, append(ids, p.self.ID()), links+rate
 	}
@@ -285,7 +307,7 @@ func (c stormCase) play(t *testing.T, files *swarm) stormFigures {
 	started, heap := time.Now(), watchHeap(raging)
 	for id, p := range s.peers {
 		g := over(p, new(latency.Tracker), Options{Lender: &lender{free: MaxBorrowed}})
-		go p.disk.doOtherWork(raging, c.busy)
+		go p.disk.doOtherWork(raging, min(0.95, c.busy+c.proofs*p.seats))
 		for range max(int(float64(c.atOnce)*p.down.rate/(c.mbit*mbit)), 1) {
 			work.Go(func() {
 				for taken.Add(1) <= int64(shelves) {
@@ -314,9 +336,9 @@ func (c stormCase) play(t *testing.T, files *swarm) stormFigures {
 	}
 	floor := lost * s.floor() / links
 	f.sent = sent / lost
-	t.Logf("heal time %.2f of the target's deadline, on %.0f MiB a host; %.3f bytes a byte, and %.2f read for each; disks busy %.2f; nine in ten after %.2f times their floor, all after %.2f, which is %v",
+	t.Logf("heal time %.2f of the target's deadline, on %.0f MiB a host; %.3f bytes a byte, and %.2f read for each; disks busy %.2f; nine in ten after %.2f times their floor, all after %.2f, which is %v; until the nine, %.2f MB of shares a second for each host",
 		targetFloor*f.took.Seconds()/floor, float64(<-heap)/mib/float64(c.hosts), f.sent, read/sent, f.diskTime.Seconds()/f.took.Seconds(),
-		most.Seconds()/floor/0.9, f.took.Seconds()/floor, f.took.Round(time.Second))
+		most.Seconds()/floor/0.9, f.took.Seconds()/floor, f.took.Round(time.Second), 0.9*lost*s.code.RepairCost()/most.Seconds()/float64(c.hosts)/1e6)
 	return f
 }
 
@@ -339,12 +361,21 @@ func watchHeap(ctx context.Context) <-chan int64 {
 	return growth
 }
 
-// jobAmong returns the rebuild of a shelf whose helpers are drawn at random.
+// jobAmong returns the rebuild of a shelf whose helpers are drawn at random, by their seats.
 func (s *storm) jobAmong(ids []identity.ID, builder identity.ID) Job {
 	var sources []api.Source
-	for _, i := range rand.Perm(len(ids)) {
-		if ids[i] != builder && len(sources) < s.code.N-1 {
-			sources = append(sources, api.Source{Index: 1 + len(sources), Peer: rpc.Peer{ID: ids[i]}})
+	var seats float64
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id identity.ID) bool { return id == builder })
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	for _, id := range ids {
+		seats += s.peers[id].seats
+	}
+	// Evenly spaced points draw each host in proportion. Draws that skip those taken would favour the emptier ones.
+	gap, indexes := seats/float64(s.code.N-1), rand.Perm(s.code.N-1)
+	next := rand.Float64() * gap
+	for _, id := range ids {
+		if next -= s.peers[id].seats; next < 0 && len(sources) < len(indexes) {
+			sources, next = append(sources, api.Source{Index: 1 + indexes[len(sources)], Peer: rpc.Peer{ID: id}}), next+gap
 		}
 	}
 	sources = slices.DeleteFunc(sources, func(api.Source) bool { return rand.Float64() < s.shape.gone })

@@ -25,10 +25,12 @@ import (
 )
 
 var (
-	hardDiskShelves = flag.Int("harddisk.shelves", 12, "of 256 MiB each, which take twice that in memory")
-	hardDiskRun     = flag.Int64("harddisk.run", 128, "stripes that a rebuilder asks for in one span")
-	hardDiskBatch   = flag.Int64("harddisk.batch", 2*gather.RebuildMemory/3, "bytes of shelf that it asks for in one request")
-	hardDiskFolder  = flag.String("harddisk.folder", "", "set by the benchmark, when it starts itself again on the disk")
+	hardDiskShelves  = flag.Int("harddisk.shelves", 6, "which take twice their size in memory")
+	hardDiskShelf    = flag.Int64("harddisk.shelf", 512<<20, "bytes at which a shelf is full")
+	hardDiskPrefetch = flag.Int64("harddisk.prefetch", disk.LongRead, "bytes that one request may prefetch; a USB 2 disk allows 131072")
+	hardDiskRun      = flag.Int64("harddisk.run", 128, "stripes that a rebuilder asks for in one span")
+	hardDiskBatch    = flag.Int64("harddisk.batch", 2*gather.RebuildMemory/3, "bytes of shelf that it asks for in one request")
+	hardDiskFolder   = flag.String("harddisk.folder", "", "set by the benchmark, when it starts itself again on the disk")
 )
 
 // targetProofs is how many slots a host at the target proves in a second.
@@ -41,7 +43,7 @@ func BenchmarkAHostOnAHardDisk(b *testing.B) {
 		folder := b.TempDir()
 		again := exec.Command(must(os.Executable()), append(os.Args[1:], "-test.run=^$", "-test.bench=^"+b.Name()+"$", "-test.v", "-harddisk.folder", folder)...)
 		again.Stdout, again.Stderr, again.Env = os.Stdout, os.Stderr, append(os.Environ(), "TMPDIR="+b.TempDir())
-		if err := emulated.Folder(folder).Run(harddisk.Usual, max(8<<30, int64(*hardDiskShelves)<<29), again); err != nil {
+		if err := emulated.Folder(folder).Run(harddisk.Usual, max(8<<30, 2*int64(*hardDiskShelves)**hardDiskShelf), again); err != nil {
 			b.Fatal(err)
 		}
 		return
@@ -72,13 +74,13 @@ func newHardDiskRig(t testing.TB, folder emulated.Folder) *hardDiskRig {
 	d := &hardDiskRig{rig: newRig(t, 24*time.Hour), folder: folder, code: must(erasure.NewCode(erasure.Lanes, 8, 24))}
 	d.stop()
 	must(d.cfg.Self.Trust().Adopt(d.network.Set(2, d.code, d.host.deadline())))
-	d.host = must(newOn(disk.Dir(folder.Disk()), d.cfg))
+	d.host = must(newOn(shortPrefetches{disk.Dir(folder.Disk())}, d.cfg))
 	var encoding sync.WaitGroup
 	for sizes := targetSizes(); len(d.shelves) < *hardDiskShelves; {
 		s := shelftest.New(d.keeper, d.peer.ID)
 		s.Code, d.shelves = d.code, append(d.shelves, s)
 		count := 0
-		for end := int64(0); end < 256<<20; count++ {
+		for end := int64(0); end < *hardDiskShelf; count++ {
 			place := group.Place{Offset: end, Entry: slot.Entry{Code: d.code, Size: sizes[count]}}
 			end, d.slots, d.bodies = place.End(), d.slots+1, d.bodies+float64(place.Entry.Layout().Body())
 		}
@@ -93,6 +95,27 @@ func newHardDiskRig(t testing.TB, folder emulated.Folder) *hardDiskRig {
 	encoding.Wait()
 	t.Logf("%d shelves, %.0f slots, %.0f MB", len(d.shelves), d.slots, d.bodies/1e6)
 	return d
+}
+
+// shortPrefetches splits each prefetch into the requests that a device with a low limit would get.
+type shortPrefetches struct{ disk.FS }
+
+type shortPrefetchFile struct{ disk.File }
+
+func (s shortPrefetches) Open(name string) (disk.File, error) {
+	f, err := s.FS.Open(name)
+	return shortPrefetchFile{f}, err
+}
+
+func (s shortPrefetches) Create(name string) (disk.File, error) {
+	f, err := s.FS.Create(name)
+	return shortPrefetchFile{f}, err
+}
+
+func (f shortPrefetchFile) Prefetch(off, n int64) {
+	for done := int64(0); done < n; done += *hardDiskPrefetch {
+		f.File.Prefetch(off+done, min(*hardDiskPrefetch, n-done))
+	}
 }
 
 // targetSizes returns those of files and parts, shuffled. Files follow a power law from 64 KiB to 4 GiB, with the target's mean.
