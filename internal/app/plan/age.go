@@ -15,36 +15,34 @@ const (
 	average = 1 << 20
 )
 
-// usable returns the share of all links that can help in a storm, once the first
-// hosts have been replaced. Newcomers hold little, and so have little to send.
-func (n Network) usable(groups int64) float64 { return n.usableUpTo(mostUsable, groups) }
-
-// usableDisks is the same for disks, which are all alike.
-func (n Network) usableDisks(groups int64) float64 {
-	n.Spread = 0
-	return n.usableUpTo(1, groups)
+// helpers returns the hosts once the first have been replaced, in the units of [average]. Newcomers hold little, and so have little to send.
+// With them comes the share of all links that can help in a storm.
+//
+// A standby takes its seat back however full its host is, so those seats are dealt as they are in a crowd.
+func (n Network) helpers(groups int64) (hosts []forecast.Helper, usable float64) {
+	hosts = n.agedIn(min(1, float64(groups)*float64(n.Code.N)/float64(n.Hosts)/float64(n.Hosts)))
+	usable = min(mostUsable, n.usableOf(hosts))
+	if perDay, _ := n.outageRate(); perDay > 0 {
+		drawn, crowd := n.rebuilds()/(n.Churn+perDay), n.agedIn(1)
+		usable = drawn*usable + (1-drawn)*n.usableOf(crowd)
+		for i, h := range crowd {
+			hosts[i].Shelves = int(drawn*float64(hosts[i].Shelves) + (1-drawn)*float64(h.Shelves))
+		}
+	}
+	return hosts, usable
 }
 
-// usableUpTo has a limit for the seats that are drawn. A standby takes its seat back however full
-// its host is, so those seats are dealt as they are in a crowd.
-func (n Network) usableUpTo(most float64, groups int64) float64 {
-	hosts := float64(n.Hosts)
-	drawn := min(most, n.usableIn(min(1, float64(groups)*float64(n.Code.N)/hosts/hosts)))
-	perDay, _ := n.outageRate()
-	if perDay == 0 {
-		return drawn
-	}
-	share := n.rebuilds() / (n.Churn + perDay)
-	return share*drawn + (1-share)*n.usableIn(1)
+func (n Network) usableOf(hosts []forecast.Helper) float64 {
+	return float64(forecast.Uploads(n.Code, hosts)) / float64(len(hosts)*average)
 }
 
 // mostUsable is what large swarms reached before hosts were filled level. This arithmetic now gives 0.96, but it knows nothing of
 // hosts that are too busy to take a shelf, and no real swarm has shown the gain. See journal/hosts-filled-level.md.
 const mostUsable = 0.86
 
-// usableIn is [Network.usable] for a [deal.crowd]. The rate of churn does not come into it. Twice as much makes hosts half as old,
+// agedIn returns the hosts of a [deal.crowd]. The rate of churn does not come into it. Twice as much makes hosts half as old,
 // but also deals them twice the shelves a day. It sets only how soon this is so.
-func (n Network) usableIn(crowd float64) float64 {
+func (n Network) agedIn(crowd float64) []forecast.Helper {
 	d := deal{ups: n.links(), crowd: crowd}
 	all := int64(len(d.ups)) * ages * average
 	// There are just enough draws for the hosts to hold all the shelves.
@@ -56,7 +54,7 @@ func (n Network) usableIn(crowd float64) float64 {
 			many = d.draws
 		}
 	}
-	return float64(forecast.Uploads(n.Code, d.aged())) / float64(all)
+	return d.aged()
 }
 
 // links returns rates that are evenly spaced in doublings, from slow to fast.

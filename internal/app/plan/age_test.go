@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
 // If all hosts fill alike, what they hold is exponential, as their ages are. One
@@ -13,7 +14,8 @@ import (
 func TestInACrowdHostsHoldByTheirAge(t *testing.T) {
 	n := target(t, erasure.Regenerating, 8, 24)
 	n.Hosts = 100
-	near(t, "the usable share", n.usable(1000), 0.618, 1.03)
+	_, usable := n.helpers(1000)
+	near(t, "the usable share", usable, 0.618, 1.03)
 }
 
 // These are the keepers' forecasts in `drill model`, four mean stays on. See
@@ -35,7 +37,9 @@ func TestTheHealTimeAgainstSwarmsThatHaveAged(t *testing.T) {
 		n.Hosts, n.Bytes, n.Spread, n.Churn, n.ShelfSize = c.hosts, int64(c.hosts)*50e9, c.spread, c.churn, 240e6
 		n.Disk = 500e6                           // Those swarms were short of links alone.
 		n.Period = n.ProofPeriod() * 4200 / 2600 // A proof then counted for 2,600 bytes.
-		backlog := (figures(t, n).StormHeal - n.Deadline.NoticeLoss().Seconds()) * 1.4 / 1.6
+		held := n.holdings(n.Bytes / n.FileSize)
+		held.Helpers = forecast.Helpers{} // And proofs came off the sum of all links.
+		backlog := (forecast.HealTime(n.Network, held) - n.Deadline.NoticeLoss()).Seconds() * 1.4 / 1.6
 		near(t, fmt.Sprintf("the heal time of %+v", c), (backlog+n.Deadline.NoticeLoss().Seconds())/60-10, c.minutes, c.within)
 	}
 }

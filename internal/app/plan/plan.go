@@ -107,7 +107,7 @@ func (n Network) Figures() (Figures, error) {
 	perDay, _ := n.outageRate()
 	f.HostReserve = int64(float64(f.HostBytes) * forecast.Reserve(1/float64(n.Hosts)))
 	f.HostSpace = f.HostReserve + int64(float64(f.HostBytes)*(1+trashDays*perDay))
-	f.Usable = n.usable(f.Groups)
+	_, f.Usable = n.helpers(f.Groups)
 	f.IndexBinds, f.IndexBytes = (f.MostBytes/n.FileSize+1)*n.entriesEach() > forecast.MaxFiles, held.Files*forecast.IndexBytes
 
 	heal := forecast.HealTime(n.Network, held)
@@ -146,9 +146,13 @@ func (n Network) holdings(files int64) forecast.Holdings {
 	perDay, away := n.outageRate()
 	slots, groups, up := n.slots(files), n.groups(files), float64(n.Hosts)*(1-away)
 	stored := forecast.Stored{}.Plus(n.Code, slots, slots*n.entry().Layout().Span())
+	hosts, usable := n.helpers(groups)
+	for i, each := 0, up/float64(len(hosts)); i < len(hosts); i++ {
+		hosts[i].Up, hosts[i].Disk = int64(each*float64(n.Link)*float64(hosts[i].Up)/average), int64(each*float64(n.Disk))
+	}
 	return forecast.Holdings{
 		Stored: stored, Shelves: groups * int64(n.Code.N), Hosts: int64(n.Hosts), Outages: int64(min(perDay, 1) * float64(stored.Bytes)),
-		Links: int64(n.usable(groups) * up * float64(n.Link)), Disks: int64(n.usableDisks(groups) * up * float64(n.Disk)),
+		Links: int64(usable * up * float64(n.Link)), Disks: int64(up * float64(n.Disk)), Helpers: forecast.Sum(n.Code, hosts),
 	}
 }
 

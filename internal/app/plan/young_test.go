@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
@@ -10,27 +9,34 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 )
 
-// A young swarm's hosts are equally full, so all their links count. Ageing uses up nearly all of the margin.
+// A young swarm's hosts are filled level. Ageing uses up nearly all of the margin, and more than all where a lost host has a shelf for most others.
 func TestWhatAYoungSwarmAdmitsIsStillForecastToHealInTimeOnceItHasAged(t *testing.T) {
-	if err := lateOnceAged(t, 1); err != nil {
-		t.Error(err)
+	for _, spread := range []float64{1, 3} {
+		if err := lateOnceAged(t, 40_000, spread); err != nil {
+			t.Error(err)
+		}
 	}
-	knownbug.Shows(t, "B2221", lateOnceAged(t, 3))
+	knownbug.Shows(t, "B2221", lateOnceAged(t, 1000, 0))
 }
 
 // lateOnceAged fills a young swarm whose links lie within some doublings of their middle.
-func lateOnceAged(t *testing.T, spread float64) error {
+func lateOnceAged(t *testing.T, hosts int, spread float64) error {
 	n := target(t, erasure.ReedSolomon, 8, 24)
 	n.Code, _ = erasure.UsualCode(erasure.Lanes, 8, 24)
-	n.Spread = spread
-	youngLinks := forecast.Uploads(n.Code, slices.Repeat([]forecast.Helper{{Up: n.Link, Shelves: 600, Weight: 1}}, n.Hosts))
-	for _, n.Disk = range []int64{150e6, 500e6} {
+	n.Hosts, n.Spread = hosts, spread
+	for _, n.Disk = range []int64{150e6, 2400e6} {
+		var young []forecast.Helper
+		ups := n.links()
+		for _, up := range ups { // A host is filled by its link, up to twice the typical one's part.
+			each := int64(n.Hosts / len(ups))
+			young = append(young, forecast.Helper{Up: each * n.Link * up / average, Disk: each * n.Disk, Shelves: int(min(up, 2*ups[len(ups)/2])), Weight: 1})
+		}
 		admits := func(files int64) bool {
 			held := n.holdings(files)
-			held.Links = youngLinks
+			held.Links, held.Helpers = int64(n.Hosts)*n.Link, forecast.Sum(n.Code, young)
 			return forecast.Admits(n.Network, held)
 		}
-		const step = 500_000
+		step := int64(hosts) * 12
 		files := n.mostFiles()
 		for admits(files) {
 			files += step

@@ -1,10 +1,6 @@
 package forecast
 
-import (
-	"time"
-
-	"github.com/ferrowood/holdfast/internal/format/settings"
-)
+import "github.com/ferrowood/holdfast/internal/format/settings"
 
 // A disk's work is counted in the bytes that it could have read meanwhile. The counts of
 // seeks, and the inefficiency, are as measured in journal/where-the-time-goes.md.
@@ -23,13 +19,12 @@ const (
 	diskInefficiency = 1.13
 )
 
-// diskBacklog returns how long the hosts' disks take over a storm, in the time that proofs, outages and other work leave them.
-// Hosts read small slots together, so neither proofs nor shares cost more than reading whole slots would.
-func diskBacklog(network settings.Network, h Holdings) time.Duration {
+// diskWork returns what the hosts' disks must do. Hosts read small slots together, so neither proofs nor shares cost more than reading whole slots would.
+func diskWork(network settings.Network, h Holdings) work {
 	bytes, slots, reads := float64(h.Bytes), float64(h.Slots), float64(h.Reads)
 	proofs := min((slots*proofSeeks+float64(h.Shelves)*shelfSeeks)*seekBytes, bytes) / network.ProofPeriod().Seconds()
 	seeks := float64(h.HelperSlots)*slotSeeks + float64(h.Shares)/laneBytes
 	helping, writing := min(reads+seeks*seekBytes, max(reads, float64(h.HelperBytes))), bytes
 	outages := (helping + writing) * h.outageRate(network.Deadline)
-	return TransferTime(diskInefficiency*StormShare*(helping+writing), (1-StormShare)*((1-otherWork)*float64(h.Disks)-proofs-outages))
+	return work{storm: diskInefficiency * stormLoad * (helping + writing) / (1 - otherWork), steady: (proofs + outages) / (1 - otherWork)}
 }

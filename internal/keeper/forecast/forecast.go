@@ -41,10 +41,11 @@ func (s Stored) Times(factor float64) Stored {
 // Holdings is what a swarm holds, and what its hosts have to heal it with.
 type Holdings struct {
 	Stored
-	Shelves int64 // that have seats
-	Hosts   int64 // that hold those
-	Links   int64 // bytes a second that all the hosts could pass among them; see [Uploads]
-	Disks   int64 // bytes a second that their disks could read for that, likewise
+	Shelves int64   // that have seats
+	Hosts   int64   // that hold those
+	Links   int64   // bytes a second that all the hosts could pass among them; see [Uploads]
+	Disks   int64   // bytes a second that their disks could read for that, likewise
+	Helpers Helpers // the same, host by host
 	// Outages is the bytes of shelves whose hosts came back within a day to find them replaced. The next day's will take links and disks too.
 	Outages int64
 }
@@ -89,20 +90,40 @@ const (
 // twentieth of the hosts left now, all at once.
 func HealTime(network settings.Network, h Holdings) time.Duration {
 	d := network.Deadline
-	return max(d.Grace()+d.Move(), d.NoticeLoss()+max(linkBacklog(network, h), diskBacklog(network, h)))
+	return max(d.Grace()+d.Move(), d.NoticeLoss()+h.backlog(linkWork(network, h), diskWork(network, h)))
 }
 
 // WaitsForDisks reports whether a storm would wait longer for the hosts' disks than for their links.
 func WaitsForDisks(network settings.Network, h Holdings) bool {
-	return diskBacklog(network, h) > linkBacklog(network, h)
+	return h.backlog(work{}, diskWork(network, h)) > h.backlog(linkWork(network, h), work{})
 }
 
-// linkBacklog returns how long the hosts' links take over a storm, in the time that proofs and outages leave them.
-func linkBacklog(network settings.Network, h Holdings) time.Duration {
+// stormLoad is what the hosts that stay must rebuild, for each byte that they hold.
+const stormLoad = StormShare / (1 - StormShare)
+
+// work is what all links, or all disks, must do.
+type work struct {
+	storm  float64 // bytes, with the time that is lost
+	steady float64 // bytes a second meanwhile, for proofs and outages
+}
+
+// pace returns the share of the storm that some links or disks do in a second, if their hosts have a share of all seats.
+func (w work) pace(rate int64, seats float64) float64 {
+	return max(0, float64(rate)-seats*w.steady) / max(1, w.storm)
+}
+
+// backlog returns how long a storm takes from its first order.
+func (h Holdings) backlog(links, disks work) time.Duration {
+	pace := min(links.pace(h.Links, 1), disks.pace(h.Disks, 1), h.Helpers.pace(links, disks))
+	return TransferTime(links.storm+disks.storm, pace*(links.storm+disks.storm))
+}
+
+// linkWork returns what the hosts' links must do.
+func linkWork(network settings.Network, h Holdings) work {
 	all := float64(h.Shares) + float64(h.Slots)*slotBytes
-	busy := float64(h.Slots)*proofBytes/network.ProofPeriod().Seconds() + all*h.outageRate(network.Deadline)
-	pauses := StormShare / (1 - StormShare) * float64(h.Shelves) / float64(max(h.Hosts, 1)) * float64(shelfPause)
-	return time.Duration(pauses + h.linkAllowance()*float64(TransferTime(StormShare*all, (1-StormShare)*(float64(h.Links)-busy))))
+	steady := float64(h.Slots)*proofBytes/network.ProofPeriod().Seconds() + all*h.outageRate(network.Deadline)
+	pauses := float64(h.Shelves) / float64(max(h.Hosts, 1)) * shelfPause.Seconds()
+	return work{storm: stormLoad * (h.linkAllowance()*all + pauses*max(0, float64(h.Links)-steady)), steady: steady}
 }
 
 // linkAllowance returns how many times its links' floor a storm takes, for the mix of codes.

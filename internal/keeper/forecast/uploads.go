@@ -1,36 +1,83 @@
 package forecast
 
-import "github.com/ferrowood/holdfast/internal/format/erasure"
+import (
+	"math"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+)
 
 // Helper is what a host brings to the rebuilding of other hosts' shelves.
 type Helper struct {
-	Up      int64 // bytes a second
-	Shelves int
-	Weight  float64 // its share of new shelves
+	Up, Disk int64 // bytes a second
+	Shelves  int
+	Weight   float64 // its share of new shelves
+}
+
+// Helpers is a swarm's hosts, with those that are alike summed into one, since every store asks for a forecast. The zero value sets no limit.
+type Helpers struct {
+	code    erasure.Code
+	kinds   []Helper
+	shelves int
+}
+
+// Sum takes hosts to be alike if their links, and their disks, are within a quarter of each other's for each shelf.
+func Sum(code erasure.Code, hosts []Helper) Helpers {
+	all, index := Helpers{code: code}, map[[2]uint64]int{}
+	for _, h := range hosts {
+		// A float's top 14 bits have its exponent, and which quarter of that doubling it is in.
+		roughly := func(rate int64) uint64 { return math.Float64bits(float64(rate+1)/float64(h.Shelves)) >> 50 }
+		key := [2]uint64{roughly(h.Up), roughly(h.Disk)}
+		i, known := index[key]
+		if !known {
+			i, index[key], all.kinds = len(all.kinds), len(all.kinds), append(all.kinds, Helper{})
+		}
+		k := all.kinds[i]
+		all.kinds[i], all.shelves = Helper{k.Up + h.Up, k.Disk + h.Disk, k.Shelves + h.Shelves, k.Weight + h.Weight}, all.shelves+h.Shelves
+	}
+	return all
+}
+
+// pace returns the share of a storm that the hosts serve in a second. Each proves its own seats first, and then helps as fast as the slower
+// of its link and its disk. Sums over all hosts would lend a full host the time of an empty one's disk, or a quick link the disk behind a slow one.
+func (all Helpers) pace(links, disks work) float64 {
+	if all.shelves == 0 {
+		return math.Inf(1)
+	}
+	return served(all.code, all.kinds, func(h Helper) float64 {
+		seats := float64(h.Shelves) / float64(all.shelves)
+		return min(links.pace(h.Up, seats), disks.pace(h.Disk, seats))
+	})
 }
 
 // Uploads returns the bytes of shares a second that hosts could send to a storm's
 // rebuilders. That can be far less than their links carry: a host helps only with
 // the groups that it is in, so a newcomer's link, or a very fast one, stands idle.
 func Uploads(code erasure.Code, helpers []Helper) int64 {
-	parts, others := partsOfShelves(helpers), float64(code.N-1)
-	shares := sustainableRate(helpers, parts, others/float64(code.D))
-	// With too few helpers worth waiting for, a rebuilder turns to k whole blocks.
-	blocks := sustainableRate(helpers, parts, others/float64(code.K))
-	return int64(max(shares, blocks*code.RepairCost()/float64(code.K)))
+	return int64(served(code, helpers, func(h Helper) float64 { return float64(h.Up) }))
 }
 
-// sustainableRate returns the highest total rate that the helpers can send, when each can take on at most
+// served returns how much of the helpers' rates rebuilders can use together.
+func served(code erasure.Code, helpers []Helper, rateOf func(Helper) float64) float64 {
+	parts, others, rates := partsOfShelves(helpers), float64(code.N-1), make([]float64, len(helpers))
+	for i, h := range helpers {
+		rates[i] = rateOf(h)
+	}
+	// With too few helpers worth waiting for, a rebuilder turns to k whole blocks.
+	blocks := sustainableRate(rates, parts, others/float64(code.K))
+	return max(sustainableRate(rates, parts, others/float64(code.D)), blocks*code.RepairCost()/float64(code.K))
+}
+
+// sustainableRate returns the highest total rate that helpers can send, when each can take on at most
 // `most` times its part, which it does if it is asked for every rebuild in its groups.
-func sustainableRate(helpers []Helper, parts []float64, most float64) (rate float64) {
-	for _, h := range helpers {
-		rate += float64(h.Up)
+func sustainableRate(rates, parts []float64, most float64) (rate float64) {
+	for _, each := range rates {
+		rate += each
 	}
 	for parts != nil {
 		var full, idle float64 // the links that this rate fills; the part of it that the others send
-		for i, h := range helpers {
-			if float64(h.Up) <= most*parts[i]*rate {
-				full += float64(h.Up)
+		for i, each := range rates {
+			if each <= most*parts[i]*rate {
+				full += each
 			} else {
 				idle += most * parts[i]
 			}

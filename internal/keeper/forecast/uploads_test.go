@@ -11,7 +11,7 @@ import (
 func TestAHostHelpsOnlyWithWhatItHolds(t *testing.T) {
 	code, _ := erasure.NewCode(erasure.Regenerating, 8, 24)
 	hosts := func(n int, up int64, shelves int, weight float64) []Helper {
-		return slices.Repeat([]Helper{{up, shelves, weight}}, n)
+		return slices.Repeat([]Helper{{Up: up, Shelves: shelves, Weight: weight}}, n)
 	}
 	for name, c := range map[string]struct {
 		helpers []Helper

@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
-	"github.com/ferrowood/holdfast/internal/keeper/forecast"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -142,7 +141,8 @@ func (s *Service) Look() *view.View {
 		s.Count(&v)
 		s.countTook = time.Since(began)
 	}
-	v.Holdings = s.holdings(&v)
+	totals := s.Catalog.Totals()
+	v.Holdings = v.HoldingsOf(totals.Stored, totals.Seats)
 	s.SetView(&v)
 	return &v
 }
@@ -313,16 +313,6 @@ func (t *hostTable) now() (_ judge.Time, blind bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.clock.Now(), t.blind
-}
-
-func (s *Service) holdings(v *view.View) forecast.Holdings {
-	totals, holders := s.Catalog.Totals(), int64(0)
-	for h := range v.All() {
-		if h.Shelves > 0 {
-			holders++
-		}
-	}
-	return forecast.Holdings{Stored: totals.Stored, Shelves: totals.Seats, Hosts: holders, Links: v.Capacity.Links, Disks: v.Capacity.Disks, Outages: v.Room.Trash}
 }
 
 // countUnfilled finds the shelves that must not lower their hosts' weights, lest an

@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -16,7 +17,10 @@ const (
 )
 
 // Capacity is what the swarm's members could put into repairs, in bytes a second.
-type Capacity struct{ Links, Disks int64 }
+type Capacity struct {
+	Links, Disks int64
+	Helpers      forecast.Helpers
+}
 
 // Measure returns the swarm's capacity. It counts silent hosts too: they will be back or gone
 // within the grace, and a brief outage should not stop stores.
@@ -33,9 +37,20 @@ func (v *View) Measure(forNewFiles erasure.Code) Capacity {
 	return v.withinSides(codes, all.atMost(invited, times))
 }
 
+// HoldingsOf returns what a forecast needs, for a swarm that holds so much in so many seats.
+func (v *View) HoldingsOf(stored forecast.Stored, seats int64) forecast.Holdings {
+	c := v.Capacity
+	all := forecast.Holdings{Stored: stored, Shelves: seats, Links: c.Links, Disks: c.Disks, Helpers: c.Helpers, Outages: v.Room.Trash}
+	for h := range v.All() {
+		all.Hosts += int64(min(1, h.Shelves))
+	}
+	return all
+}
+
 // atMost returns the lesser of a capacity and some times another.
 func (c Capacity) atMost(other Capacity, times float64) Capacity {
-	return Capacity{min(c.Links, int64(times*float64(other.Links))), min(c.Disks, int64(times*float64(other.Disks)))}
+	c.Links, c.Disks = min(c.Links, int64(times*float64(other.Links))), min(c.Disks, int64(times*float64(other.Disks)))
+	return c
 }
 
 // countSeats returns how many seats have hosts, how many of them guests hold and may keep, and how many
@@ -71,7 +86,7 @@ func (v *View) capacityOf(codes catalog.Codes, guests bool) Capacity {
 	for h := range v.All() {
 		if h.Record.Standing == api.Good && (guests || !h.Guest) {
 			up := min(v.mostUp(), cmp.Or(h.Status.Up, v.Link, AssumedLink))
-			helpers = append(helpers, forecast.Helper{Up: up, Shelves: h.Shelves, Weight: h.Weight})
+			helpers = append(helpers, forecast.Helper{Up: up, Disk: h.disk(), Shelves: h.Shelves, Weight: h.Weight})
 			disks = append(disks, forecast.Helper{Up: h.disk(), Shelves: h.Shelves, Weight: h.Weight})
 			sum := &holders
 			if h.Shelves == 0 {
@@ -82,9 +97,10 @@ func (v *View) capacityOf(codes catalog.Codes, guests bool) Capacity {
 	}
 	// Hosts with no shelf may be keys and nothing more. They add what they do to uploads: a hundredth.
 	if holders.Links > 0 {
-		others = Capacity{min(others.Links, holders.Links/100), min(others.Disks, holders.Disks/100)}
+		others = others.atMost(holders, 0.01)
 	}
-	return Capacity{min(usable(codes, helpers), holders.Links+others.Links), min(usable(codes, disks), holders.Disks+others.Disks)}
+	commonest := slices.MaxFunc(codes, func(a, b catalog.CodeCount) int { return cmp.Compare(a.Groups, b.Groups) }).Code
+	return Capacity{min(usable(codes, helpers), holders.Links+others.Links), min(usable(codes, disks), holders.Disks+others.Disks), forecast.Sum(commonest, helpers)}
 }
 
 // usable is [forecast.Uploads], with each code counting for its part of the seats.

@@ -19,6 +19,6 @@ func (v *View) Under(set identity.Set, forNewFiles erasure.Code, invitationOf fu
 	then.Room.Largest = v.Room.Largest
 	then.Weigh()
 	then.Capacity = then.Measure(forNewFiles)
-	then.Holdings.Links, then.Holdings.Disks, then.Holdings.Outages = then.Capacity.Links, then.Capacity.Disks, then.Room.Trash
+	then.Holdings = then.HoldingsOf(v.Holdings.Stored, v.Holdings.Shelves)
 	return &then
 }
