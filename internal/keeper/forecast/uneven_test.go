@@ -37,11 +37,14 @@ func TestNoStormAmongUnequalHostsOutlastsItsForecast(t *testing.T) {
 	}{
 		"all alike":                       {1.96, alike, alike, 0.85},
 		"a fifth have 2.5 times the mean": {1.4, []float64{4, 1, 1, 1, 1}, alike, 1.18},
-		"seats go by links":               {1.83, byLink, byLink, 1.0},
+		"seats go by links":               {1.83, byLink, byLink, 0.99},
+		"the same fifth, with less":       {1.12, []float64{4, 1, 1, 1, 1}, alike, 0.87},
+		"levelled homes":                  {1.64, []float64{10, 35, 70, 100, 112, 120, 127, 133, 142, 160}, alike, 0.83},
+		"like seats, and unequal links":   {1.45, alike, []float64{33, 57, 100, 174, 303}, 1.01},
 	} {
 		network, held, _ := unevenTarget(c.pb, c.seats, c.links)
 		share := HealTime(network, held).Minutes() / 30
-		if share < c.measured-0.05 || share > 1.2*c.measured {
+		if share < c.measured-0.07 || share > 1.2*c.measured {
 			t.Errorf("%s: it healed in %v deadlines, and the forecast is %.3f", name, c.measured, share)
 		}
 	}

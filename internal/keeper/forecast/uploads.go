@@ -40,13 +40,22 @@ func Sum(code erasure.Code, hosts []Helper) Helpers {
 // pace returns the share of a storm that the hosts serve in a second. Each proves its own seats first, and then helps as fast as the slower
 // of its link and its disk. Sums over all hosts would lend a full host the time of an empty one's disk, or a quick link the disk behind a slow one.
 func (all Helpers) pace(links, disks work) float64 {
-	if all.shelves == 0 {
-		return math.Inf(1)
+	pace := math.Inf(1)
+	for all.shelves > 0 { // What counts as standing in depends on the pace, so that falls until it holds.
+		before := pace
+		pace = served(all.code, all.kinds, func(h Helper) float64 {
+			seats := float64(h.Shelves) / float64(all.shelves)
+			disk := disks.pace(h.Disk, seats)
+			if own := seats * before; disk > own && all.code.Kind == erasure.Lanes {
+				disk = own + (disk-own)/standInCost
+			}
+			return min(links.pace(h.Up, seats), disk)
+		})
+		if pace >= 0.999*before {
+			break
+		}
 	}
-	return served(all.code, all.kinds, func(h Helper) float64 {
-		seats := float64(h.Shelves) / float64(all.shelves)
-		return min(links.pace(h.Up, seats), disks.pace(h.Disk, seats))
-	})
+	return pace
 }
 
 // Uploads returns the bytes of shares a second that hosts could send to a storm's
