@@ -15,9 +15,6 @@ const (
 	otherWork = 0.1
 	// A helper makes slotSeeks for each slot, and one more for each laneBytes of shares: a tile's, at 8 of 24.
 	slotSeeks, laneBytes = 1.5, 336e3
-	// standInCost is for the shares that a host sends beyond its part. It has no lanes for those, and reads whole blocks:
-	// a MB takes an emulated hard disk 142 ms, where the usual one takes 62 with its write.
-	standInCost = 2.3
 	// diskInefficiency is how much longer than its disks' floor a storm takes. Each batch waits for the fullest of its helpers' disks.
 	diskInefficiency = 1.13
 )

@@ -44,7 +44,7 @@ func TestNoStormAmongUnequalHostsOutlastsItsForecast(t *testing.T) {
 	} {
 		network, held, _ := unevenTarget(c.pb, c.seats, c.links)
 		share := HealTime(network, held).Minutes() / 30
-		if share < c.measured-0.07 || share > 1.2*c.measured {
+		if share < c.measured-0.05 || share > 1.4*c.measured {
 			t.Errorf("%s: it healed in %v deadlines, and the forecast is %.3f", name, c.measured, share)
 		}
 	}

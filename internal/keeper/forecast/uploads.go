@@ -37,43 +37,40 @@ func Sum(code erasure.Code, hosts []Helper) Helpers {
 	return all
 }
 
+// usableSpares is the share of its spare helpers that a rebuilder can turn to in a storm. Of the default code's seven,
+// the storm has taken one, and another is slow or away. It is fitted to the storms in journal/admitting-host-by-host.md.
+const usableSpares = 2.0 / 3
+
 // pace returns the share of a storm that the hosts serve in a second. Each proves its own seats first, and then helps as fast as the slower
 // of its link and its disk. Sums over all hosts would lend a full host the time of an empty one's disk, or a quick link the disk behind a slow one.
 func (all Helpers) pace(links, disks work) float64 {
-	pace := math.Inf(1)
-	for all.shelves > 0 { // What counts as standing in depends on the pace, so that falls until it holds.
-		before := pace
-		pace = served(all.code, all.kinds, func(h Helper) float64 {
-			seats := float64(h.Shelves) / float64(all.shelves)
-			disk := disks.pace(h.Disk, seats)
-			if own := seats * before; disk > own && all.code.Kind == erasure.Lanes {
-				disk = own + (disk-own)/standInCost
-			}
-			return min(links.pace(h.Up, seats), disk)
-		})
-		if pace >= 0.999*before {
-			break
-		}
+	if all.shelves == 0 {
+		return math.Inf(1)
 	}
-	return pace
+	return served(all.code, all.kinds, usableSpares, func(h Helper) float64 {
+		seats := float64(h.Shelves) / float64(all.shelves)
+		return min(links.pace(h.Up, seats), disks.pace(h.Disk, seats))
+	})
 }
 
 // Uploads returns the bytes of shares a second that hosts could send to a storm's
 // rebuilders. That can be far less than their links carry: a host helps only with
 // the groups that it is in, so a newcomer's link, or a very fast one, stands idle.
 func Uploads(code erasure.Code, helpers []Helper) int64 {
-	return int64(served(code, helpers, func(h Helper) float64 { return float64(h.Up) }))
+	return int64(served(code, helpers, 1, func(h Helper) float64 { return float64(h.Up) }))
 }
 
-// served returns how much of the helpers' rates rebuilders can use together.
-func served(code erasure.Code, helpers []Helper, rateOf func(Helper) float64) float64 {
-	parts, others, rates := partsOfShelves(helpers), float64(code.N-1), make([]float64, len(helpers))
+// served returns how much of the helpers' rates rebuilders can use together, if they can turn to a share of their spare helpers.
+func served(code erasure.Code, helpers []Helper, spares float64, rateOf func(Helper) float64) float64 {
+	parts, rates := partsOfShelves(helpers), make([]float64, len(helpers))
 	for i, h := range helpers {
 		rates[i] = rateOf(h)
 	}
+	asking := func(asked int) float64 {
+		return sustainableRate(rates, parts, 1+spares*float64(code.N-1-asked)/float64(asked))
+	}
 	// With too few helpers worth waiting for, a rebuilder turns to k whole blocks.
-	blocks := sustainableRate(rates, parts, others/float64(code.K))
-	return max(sustainableRate(rates, parts, others/float64(code.D)), blocks*code.RepairCost()/float64(code.K))
+	return max(asking(code.D), asking(code.K)*code.RepairCost()/float64(code.K))
 }
 
 // sustainableRate returns the highest total rate that helpers can send, when each can take on at most
