@@ -30,6 +30,7 @@ type schedule struct {
 	listed    time.Duration // real; when shelves was last brought up to date
 	through   time.Duration // real; see [Host.ProvedThrough]
 	hurry     bool          // every shelf is to be challenged ahead of its turn
+	urgent    bool          // and that is for something that the host did, so no keeper is too busy for it
 	lastHurry time.Duration // real
 	lagged    time.Duration // real; when the host last passed a challenge late
 	lagging   bool          // and it has passed none promptly since
@@ -45,6 +46,7 @@ type shelf struct {
 	next     time.Duration // real; its first turn that no finished challenge covers
 	slots    int           // when it was last due
 	owed     bool          // it is to be challenged ahead of its turn
+	void     bool          // its last challenge came to nothing
 	bare     bool          // it had nothing to prove, when last asked
 	open     bool
 	unqueued bool // few other challenges were open when it was asked
@@ -55,11 +57,14 @@ type shelf struct {
 
 // shelf returns nil for one that is not known. The pointer holds until the next [Host.Due].
 func (h *Host) shelf(id group.ID) *shelf {
-	at, found := slices.BinarySearchFunc(h.byID, id, func(at int32, id group.ID) int { return bytes.Compare(h.shelves[at].id[:], id[:]) })
-	if !found {
-		return nil
+	if at, found := h.search(id); found {
+		return &h.shelves[h.byID[at]]
 	}
-	return &h.shelves[h.byID[at]]
+	return nil
+}
+
+func (h *Host) search(id group.ID) (inByID int, found bool) {
+	return slices.BinarySearchFunc(h.byID, id, func(at int32, id group.ID) int { return bytes.Compare(h.shelves[at].id[:], id[:]) })
 }
 
 // Resume carries on from another keeper's [Host.ProvedThrough], so that the turns
@@ -87,7 +92,11 @@ func (h *Host) inherit(s *shelf) {
 func (h *Host) ProvedThrough() time.Duration { return h.through }
 
 // Hurry has all the host's shelves challenged ahead of their turn.
-func (h *Host) Hurry() { h.hurry = true }
+func (h *Host) Hurry() { h.hurry, h.urgent = true, true }
+
+// HurryIfRoom is [Host.Hurry] for a host that has given no cause, and whose shelves this keeper has only yet to see. Thousands
+// of hosts are so at once, and all their challenges together would make those late whose turn has come. See [Link.KeeperFull].
+func (h *Host) HurryIfRoom() { h.hurry = true }
 
 // Settled reports whether every shelf has been challenged to an outcome since the last
 // [Host.Hurry].
@@ -123,7 +132,7 @@ func (h *Host) Due(now Time, held []group.ID) (ids []group.ID) {
 			if due, s.due = append(due, waitingShelf{s, s.asked}), s.asked+h.untilTurn(s.id, s.asked); s.inherited {
 				s.due = now.Real // The delay so far is not this keeper's.
 			}
-		case s.owed:
+		case s.owed && (s.void || h.urgent || h.doubtAge > 0 || !h.link.KeeperFull):
 			owed, s.due = append(owed, waitingShelf{s, h.untilTurn(s.id, from)}), now.Real
 		case s.bare && now.Real-s.asked > h.deadline.Recheck():
 			bare, s.due = append(bare, waitingShelf{shelf: s}), now.Real
@@ -198,10 +207,12 @@ func (h *Host) DueSince(id group.ID) time.Duration { return h.shelf(id).due }
 
 // update brings the list of shelves into line with the catalog's.
 func (h *Host) update(now Time, held []group.ID) {
-	if !h.lists(held) {
-		h.relist(cmp.Or(h.listed, now.Real), held)
+	if since := cmp.Or(h.listed, now.Real); len(h.shelves) == 0 || !h.begins(held) {
+		h.relist(since, held)
+	} else {
+		h.extend(since, held[len(h.shelves):])
 	}
-	h.listed, h.through, h.allSlots = now.Real, now.Real, 0
+	h.listed, h.through, h.allSlots, h.urgent = now.Real, now.Real, 0, h.urgent && !h.Settled()
 	for i := range held {
 		s := &h.shelves[i]
 		s.owed, h.through, h.allSlots = s.owed || h.hurry, min(h.through, s.next), h.allSlots+s.slots
@@ -211,17 +222,36 @@ func (h *Host) update(now Time, held []group.ID) {
 	}
 }
 
-// lists reports whether the shelves are just those, in that order.
-func (h *Host) lists(held []group.ID) bool {
-	if len(held) != len(h.shelves) {
+// begins reports whether held begins with all the shelves, in their order.
+func (h *Host) begins(held []group.ID) bool {
+	if len(held) < len(h.shelves) {
 		return false
 	}
-	for i, id := range held {
-		if h.shelves[i].id != id {
+	for i := range h.shelves {
+		if h.shelves[i].id != held[i] {
 			return false
 		}
 	}
 	return true
+}
+
+// extend is [Host.relist] for a host that has only gained shelves, as nearly all do every few beats of a storm.
+func (h *Host) extend(since time.Duration, gained []group.ID) {
+	if size := len(h.shelves) + len(gained); size > cap(h.shelves) { // Append would leave a quarter unused.
+		h.shelves = append(make([]shelf, 0, size+size/64), h.shelves...)
+	}
+	for _, id := range gained {
+		at, _ := h.search(id)
+		h.byID, h.shelves = slices.Insert(h.byID, at, int32(len(h.shelves))), append(h.shelves, h.newShelf(id, since))
+	}
+}
+
+func (h *Host) newShelf(id group.ID, since time.Duration) shelf {
+	s := shelf{id: id, asked: since, sound: since, next: since + h.untilTurn(id, since)}
+	if h.weigh(&s); h.listed == 0 && h.through != 0 {
+		h.inherit(&s)
+	}
+	return s
 }
 
 // relist forgets the shelves that have left, unless a challenge is open. A new shelf has just passed
@@ -229,14 +259,10 @@ func (h *Host) lists(held []group.ID) bool {
 func (h *Host) relist(since time.Duration, held []group.ID) {
 	shelves := make([]shelf, len(held))
 	for i, id := range held {
-		s := &shelves[i]
 		if known := h.shelf(id); known != nil {
-			*s, known.open = *known, false // so that only those that have left are open in the old list
-			continue
-		}
-		*s = shelf{id: id, asked: since, sound: since, next: since + h.untilTurn(id, since)}
-		if h.weigh(s); h.listed == 0 && h.through != 0 {
-			h.inherit(s)
+			shelves[i], known.open = *known, false // so that only those that have left are open in the old list
+		} else {
+			shelves[i] = h.newShelf(id, since)
 		}
 	}
 	for _, s := range h.shelves {

@@ -83,7 +83,7 @@ func (u *upload) dropParts() {
 	for _, p := range u.spooled {
 		p.discard()
 	}
-	u.parts, u.spooled, u.search = nil, nil, nil
+	u.parts, u.spooled, u.search, u.scan = nil, nil, nil, client.SecretScan{}
 	u.listed.Store(0)
 	u.changed.fire()
 }
