@@ -13,7 +13,7 @@ Linux caps the advice at the larger of the device's `max_sectors_kb` and `read_a
 After the whole piece, the host asks again for each further 128 KiB of it (`adviseInSteps` in `system/disk`). On the same disk all 64 MiB then came. To ask only in steps would make eight requests of one on every disk.
 
 ## Cost
-Seven more system calls for each 1,000 KiB, which read nothing on most disks.
+Seven more system calls for each 1,000 KiB, which read nothing on most disks. On an emulated hard disk, such a cap [now costs no more seeks](../admitting-host-by-host.md#large-shelves-and-short-prefetches-no-change).
 
 ## Tests
 `TestAPrefetchBringsAllOfItsBytesInFewRequests` in `internal/system/disk`, against a model of that limit. It has not run on a USB 2 disk.

@@ -18,12 +18,12 @@ const (
 // helpers returns the hosts once the first have been replaced, in the units of [average]. Newcomers hold little, and so have little to send.
 // With them comes the share of all links that can help in a storm.
 //
-// A standby takes its seat back however full its host is, so those seats are dealt as they are in a crowd.
+// A standby takes its seat back however full its host is, so those seats are dealt as they are in a crowd, and then partly [levelled].
 func (n Network) helpers(groups int64) (hosts []forecast.Helper, usable float64) {
 	hosts = n.agedIn(min(1, float64(groups)*float64(n.Code.N)/float64(n.Hosts)/float64(n.Hosts)))
 	usable = min(mostUsable, n.usableOf(hosts))
 	if perDay, _ := n.outageRate(); perDay > 0 {
-		drawn, crowd := n.rebuilds()/(n.Churn+perDay), n.agedIn(1)
+		drawn, crowd := 1-(1-levelled)*(1-n.rebuilds()/(n.Churn+perDay)), n.agedIn(1)
 		usable = drawn*usable + (1-drawn)*n.usableOf(crowd)
 		for i, h := range crowd {
 			hosts[i].Shelves = int(drawn*float64(hosts[i].Shelves) + (1-drawn)*float64(h.Shelves))
@@ -35,6 +35,9 @@ func (n Network) helpers(groups int64) (hosts []forecast.Helper, usable float64)
 func (n Network) usableOf(hosts []forecast.Helper) float64 {
 	return float64(forecast.Uploads(n.Code, hosts)) / float64(len(hosts)*average)
 }
+
+// levelled is the share of that unevenness which keepers undo in the calm. It is fitted to what they admit in `drill model`.
+const levelled = 0.75
 
 // mostUsable is what large swarms reached before hosts were filled level. This arithmetic now gives 0.96, but it knows nothing of
 // hosts that are too busy to take a shelf, and no real swarm has shown the gain. See journal/hosts-filled-level.md.

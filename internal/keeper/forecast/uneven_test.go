@@ -27,7 +27,7 @@ func unevenTarget(pb float64, seats, links []float64) (settings.Network, Holding
 	return settings.Network{Code: lanes, Deadline: settings.DefaultDeadline}, held, helpers
 }
 
-// B5320. These are storms of package gather's bed, at loads that keepers once admitted: see journal/admitting-host-by-host.md.
+// B5320. These are storms of package gather's bed: see journal/admitting-host-by-host.md.
 func TestNoStormAmongUnequalHostsOutlastsItsForecast(t *testing.T) {
 	alike, byLink := []float64{1}, []float64{57, 76, 100, 132, 174}
 	for name, c := range map[string]struct {
@@ -41,6 +41,7 @@ func TestNoStormAmongUnequalHostsOutlastsItsForecast(t *testing.T) {
 		"the same fifth, with less":       {1.12, []float64{4, 1, 1, 1, 1}, alike, 0.87},
 		"levelled homes":                  {1.64, []float64{10, 35, 70, 100, 112, 120, 127, 133, 142, 160}, alike, 0.83},
 		"like seats, and unequal links":   {1.45, alike, []float64{33, 57, 100, 174, 303}, 1.01},
+		"half have thrice the link":       {1.52, alike, []float64{1, 3}, 0.86},
 	} {
 		network, held, _ := unevenTarget(c.pb, c.seats, c.links)
 		share := HealTime(network, held).Minutes() / 30
