@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 
-	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/client/verify"
 )
 
@@ -30,16 +29,6 @@ func (c *Client) ReadAndStat(ctx context.Context, cid ContentID) (FileReport, er
 // QuickStat is [Client.Stat] without any read in full, so the report may be on other bytes that were stored under the content ID.
 func (c *Client) QuickStat(ctx context.Context, cid ContentID) (FileReport, error) {
 	return c.parts().Verifier.QuickStat(ctx, cid)
-}
-
-// MayBeLost reports for each of some files whether the keepers may have lost some of it. It takes a call for 512 files, and asks no host
-// but for lists of parts. So [Client.QuickStat] may find such a file readable.
-func (c *Client) MayBeLost(ctx context.Context, files []Stored) ([]bool, error) {
-	asked := make([]names.Stored, len(files))
-	for i, file := range files {
-		asked[i] = names.Stored(file)
-	}
-	return c.parts().Names.MayBeLost(ctx, asked)
 }
 
 // AddFullReads asks the hosts of the slots that are held when they last read them in full, and sets each FullRead.

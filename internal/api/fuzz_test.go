@@ -34,7 +34,7 @@ var calls = []any{
 	ListSeeds, ShowKeepers, SaveRoster, ShowRoster, Locate, AssembleSlot, RelayStripe, GiveBlocks,
 	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, ConfirmCopy, Abandon, Reserve, Unreserve, Lookup, Complain,
 	ReadName, ListNames, ListHeads, QueueForName, SaveCommitNote, ShowCommitNotes,
-	Stat, StatRoot, Terms, ScreenForLoss, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
+	Stat, StatRoot, Terms, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, PreviewSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
 	ListOperators, ShowUsage, SetQuota, ListFailedJoins,
 	ProveBySum, PutTags, FetchTags, ShowTags, GiveSecrets,

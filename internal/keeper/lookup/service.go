@@ -61,6 +61,5 @@ func (s *Service) Register(server *rpc.Server) {
 	api.Stat.Handle(server, s.Stat)
 	api.StatRoot.Handle(server, s.statRoot)
 	api.Terms.Handle(server, s.terms)
-	api.ScreenForLoss.Handle(server, s.screenForLoss)
 	lastProofsCall.Handle(server, s.lastProofs)
 }

@@ -262,18 +262,9 @@ func testCopyOfLostObject(t *testing.T) {
 	if shown := f.want(t, 200, "HEAD /b/lost", "").header; !strings.HasSuffix(shown.Get("ETag"), `-1"`) || shown.Get("X-Amz-Meta-Mtime") != "" {
 		t.Errorf("a lost object is shown with %v", shown)
 	}
-	wantMadeUpMD5(t, f, "/b/lost")
-	listing, etag := f.want(t, 200, "GET /b", "").body, fmt.Sprintf("%x-1", md5.Sum([]byte(lost)))
-	if !strings.Contains(listing, etag) {
-		t.Errorf("it is listed with its MD5: %s", listing)
-	}
-	f.unsigned().want(t, 200, "HEAD /b/lost", "", `If-Match: "`+etag+`"`)
-	if sound := f.want(t, 200, "GET /other?prefix=sound", "").body; !strings.Contains(sound, fmt.Sprintf("%x&", md5.Sum([]byte("sound")))) {
-		t.Errorf("a sound object is listed without its MD5: %s", sound)
-	}
 	var broken error
-	if strings.Contains(listing, fmt.Sprint("<Size>", len(lost), "<")) {
-		broken = errors.New("it is listed with its file's size, which is all that rclone compares under --size-only")
+	if strings.Contains(f.want(t, 200, "GET /b", "").body, fmt.Sprintf("%x&", md5.Sum([]byte(lost)))) {
+		broken = errors.New("it is listed with its size and MD5, which is all that rclone compares under --checksum")
 	}
 	knownbug.Shows(t, "B5125", broken)
 }

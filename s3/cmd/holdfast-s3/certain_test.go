@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -127,16 +126,6 @@ func testMoveOntoItself(t *testing.T, f server) {
 	f.wantObject(t, "/b/era", "01234")
 }
 
-// wantMadeUpMD5 wants what makes rclone --checksum send a file again: an MD5 that is well formed, and no other object's.
-func wantMadeUpMD5(t *testing.T, f server, path string) {
-	t.Helper()
-	shown := func() string { return f.want(t, 200, "HEAD "+path, "").header.Get("X-Amz-Meta-Md5chksum") }
-	first := shown()
-	if sum, err := base64.StdEncoding.DecodeString(first); err != nil || len(sum) != 16 || shown() == first {
-		t.Errorf("%s is shown with the MD5 %q", path, first)
-	}
-}
-
 // B5121. By default rclone takes an object for its own file if it has that file's date, or its MD5.
 func testTemporaryAmongPermanent(t *testing.T, f, keeping server) {
 	md5 := keeping.want(t, 200, "PUT /b/snapshot", "a snapshot", "X-Amz-Meta-Mtime: 1", "X-Amz-Meta-Height: 1").header.Get("ETag")
@@ -146,17 +135,9 @@ func testTemporaryAmongPermanent(t *testing.T, f, keeping server) {
 		t.Errorf("it is shown with %v, and listed as %s", shown, listing)
 	}
 	keeping.want(t, 304, "HEAD /b/snapshot", "", "If-None-Match: "+md5)
-	wantMadeUpMD5(t, f, "/b/snapshot")
-	if got := f.want(t, 200, "GET /b/snapshot", "").header.Get("X-Amz-Meta-Md5chksum"); got != "" {
-		t.Errorf("rclone would check a download against the MD5 %s", got)
-	}
-	f.want(t, 200, "PUT /b/copied", "a snapshot", "X-Amz-Meta-Md5chksum: "+shown.Get("X-Amz-Meta-Md5chksum"))
-	if got := f.want(t, 200, "HEAD /b/copied", "").header.Get("X-Amz-Meta-Md5chksum"); got != "" {
-		t.Errorf("a copy has kept the MD5 %s", got)
-	}
 	var broken error
 	if strings.Contains(listing, "<Size>10</Size>") {
-		broken = errors.New("it is listed with its file's size, which is all that rclone compares under --size-only")
+		broken = errors.New("it is listed with its file's size, which is all that rclone compares under --checksum or --size-only")
 	}
 	knownbug.Shows(t, "B5121", broken)
 	f.want(t, 200, "PUT /b/snapshot", "a snapshot", "If-Match: "+shown.Get("ETag"))

@@ -31,9 +31,7 @@ func (h *headers) standard() map[string]**string {
 func (h headers) attributes() client.Attributes {
 	meta := map[string]string{}
 	for key, value := range h.user {
-		if key != md5Key || !strings.HasPrefix(value, noMD5) { // A copy in parts repeats what a HEAD of its source said.
-			meta[strings.Clone(key)] = strings.Clone(value)
-		}
+		meta[strings.Clone(key)] = strings.Clone(value)
 	}
 	for key, field := range h.standard() {
 		if value := aws.ToString(*field); value != "" {

@@ -49,7 +49,7 @@ func standardDate(date string) string {
 func (c conditions) checkWrite(current *client.Object) error {
 	var validators *conditional.Validators
 	if current != nil {
-		validators = new(c.validatorsOf(current))
+		validators = new(validatorsOf(current))
 	} else if c.IfMatch != "" {
 		return s3err.GetAPIError(s3err.ErrNoSuchKey) // as at Amazon, where RFC 9110 has 412
 	}
@@ -59,17 +59,12 @@ func (c conditions) checkWrite(current *client.Object) error {
 	return nil
 }
 
-// validatorsOf lets If-Match have the ETag with which an object was shown while it seemed lost. It is of the same bytes.
-func (c conditions) validatorsOf(o *client.Object) conditional.Validators {
-	etag := o.ETag()
-	if strings.Contains(c.IfMatch, withoutMD5(etag)) {
-		etag = withoutMD5(etag)
-	}
-	return conditional.Validators{ETag: etag, UnchangedSince: o.UnchangedSince}
+func validatorsOf(o *client.Object) conditional.Validators {
+	return conditional.Validators{ETag: o.ETag(), UnchangedSince: o.UnchangedSince}
 }
 
 func (c conditions) checkRead(o *client.Object) error {
-	switch c.CheckRead(c.validatorsOf(o)) {
+	switch c.CheckRead(validatorsOf(o)) {
 	case http.StatusPreconditionFailed:
 		return errConditionFailed
 	case http.StatusNotModified:

@@ -30,7 +30,6 @@ func xmlBytes(key string) int { return 400 + 5*len(key) }
 
 type page struct {
 	objects   []s3response.Object
-	rowsIn    map[client.Stored][]int // the objects that [front.markLost] is to ask about, by the files that they are stored in
 	prefixes  []types.CommonPrefix
 	count     int32
 	bytes     int
@@ -42,17 +41,8 @@ type page struct {
 
 // list returns a whole page of the latest version, or an error. It has no object that has ended.
 // Only a listing that has tokens gets a page that is empty though keys remain: some clients that use markers take that for the end.
-func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32, hasTokens bool) (page, error) {
-	p, err := f.readPage(request, bucket, options, limit, hasTokens)
-	if err == nil && isSigned(request) {
-		err = f.markLost(request, p)
-	}
-	return p, err
-}
-
-func (f *front) readPage(request context.Context, bucket string, options client.ListOptions, limit int32, hasTokens bool) (page, error) {
-	began, p := time.Now(), page{rowsIn: map[client.Stored][]int{}}
-	inPlace := writesInPlace(request)
+func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32, hasTokens bool) (p page, _ error) {
+	began := time.Now()
 	snapshot, err := f.latest(bucket)
 	if err != nil || limit == 0 {
 		return page{}, err
@@ -78,14 +68,9 @@ func (f *front) readPage(request context.Context, bucket string, options client.
 		case o.IsPrefix:
 			p.prefixes = append(p.prefixes, types.CommonPrefix{Prefix: new(o.Key)})
 		default: // A pointer into o would keep all of its pieces until the page is sent.
-			o = f.asShown(bucket, o)
-			for _, piece := range o.Content.Pieces() {
-				if p.pieces++; o.Parts == 0 || inPlace {
-					p.rowsIn[piece.In] = append(p.rowsIn[piece.In], len(p.objects))
-				}
-			}
+			p.pieces += len(o.Content.Pieces())
 			p.objects = append(p.objects, s3response.Object{
-				Key: new(o.Key), ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), Size: new(o.Content.Size()), StorageClass: types.ObjectStorageClassStandard,
+				Key: new(o.Key), ETag: quoted(f.asShown(bucket, o).ETag()), LastModified: modified(o.Attributes), Size: new(o.Content.Size()), StorageClass: types.ObjectStorageClassStandard,
 			})
 		}
 		p.count, p.bytes, p.last = p.count+1, p.bytes+xmlBytes(o.Key), o.Key

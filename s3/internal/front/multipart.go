@@ -184,8 +184,8 @@ func (f *front) settle(request context.Context, u *upload) error {
 
 // checkNoneLost refuses content with a part that the keepers know is lost. One that is only unavailable fails its proofs, and may be tried again.
 func (f *front) checkNoneLost(content client.Content) error {
-	if file, found := f.lostFile(f.life, filesOf(content)); found {
-		return s3err.APIError{Code: "InvalidPart", Description: fmt.Sprintf("the part %v cannot be read; upload it again", file.CID), HTTPStatusCode: http.StatusBadRequest}
+	if cid, found := f.lostPiece(f.life, content); found {
+		return s3err.APIError{Code: "InvalidPart", Description: fmt.Sprintf("the part %v cannot be read; upload it again", cid), HTTPStatusCode: http.StatusBadRequest}
 	}
 	return nil // If keepers do not answer, the write will say so.
 }

@@ -37,10 +37,8 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 	if err != nil {
 		return nil, o.Content, 0, err
 	}
-	if o = f.asShown(*in.Bucket, o); httpOf(request).IsHead() && isSigned(request) {
-		if o, err = f.asShownToWriter(request, *in.Bucket, o); err != nil {
-			return nil, o.Content, 0, err
-		}
+	if o = f.asShown(*in.Bucket, o); isWritersHead(request) && f.seemsLost(o.Content) {
+		o = unmatchable(o)
 	}
 	h := headersOf(o)
 	out := &s3.GetObjectOutput{
