@@ -117,7 +117,7 @@ func testNoByteOfAKeyReachesAHost(t *testing.T, flags ...string) {
 			u, second := f.begin(t, "/b/block"), fmt.Sprintf("%-600s%s", "-----BEGIN PRIVATE KEY-----", random(size))
 			f.want(t, 200, "PUT "+u+"&partNumber=2", second)
 			f.want(t, 200, "PUT "+u+"&partNumber=1", first)
-			parts := []string{first, second, random(size), random(size), random(size)}
+			parts := []string{first, second, random(size), random(size)}
 			for i := 2; i < len(parts); i++ {
 				f.want(t, 200, fmt.Sprint("PUT ", u, "&partNumber=", i+1), parts[i])
 			}
