@@ -31,6 +31,7 @@ func TestAnswersThatToolsActOn(t *testing.T) {
 	t.Run("racing deletes", func(t *testing.T) { testRacingDeletes(t, f, keeping) })
 	t.Run("a download during a transaction", func(t *testing.T) { testDownloadDuringATransaction(t, f, c, name) })
 	t.Run("a move onto itself", func(t *testing.T) { testMoveOntoItself(t, f) })
+	t.Run("an object that is listed as a folder", func(t *testing.T) { testObjectIsNoEmptyFolder(t, f) })
 	t.Run("a temporary object in a bucket with no term", func(t *testing.T) { testTemporaryAmongPermanent(t, f, keeping) })
 	t.Run("an empty object in a bucket with a term", func(t *testing.T) {
 		var broken error

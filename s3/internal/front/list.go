@@ -75,6 +75,9 @@ func (f *front) list(request context.Context, bucket string, options client.List
 		}
 		p.count, p.bytes, p.last = p.count+1, p.bytes+xmlBytes(o.Key), o.Key
 	}
+	if p.count == 0 {
+		return p, f.checkEmptyFolder(request, snapshot, options)
+	}
 	return p, nil
 }
 
