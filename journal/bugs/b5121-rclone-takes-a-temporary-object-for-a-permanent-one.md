@@ -1,6 +1,6 @@
-# B5121: `rclone move --size-only` into a bucket with no term can leave only a temporary copy
+# B5121: `rclone move` with `--checksum` or `--size-only` into a bucket with no term can leave only a temporary copy
 
-Status: partly fixed. Effect: loss.
+Status: open. Effect: loss.
 
 ## How it showed
 A model that tested S3 stored a file for a term, and then ran `rclone move` of the same file through a front with no `--keep`, to keep it for good.
@@ -9,35 +9,40 @@ rclone found the same size and MD5, and tried to set the date by a copy, which w
 ## Cause
 The front showed a temporary object just like a permanent one, and rclone decides from that alone.
 
-## Fix
+## What is mended: a move with neither flag
 A front that has no term for a bucket shows a temporary object there with the ETag of an upload in parts, and without the metadata `mtime` and `md5chksum` (`asShown`). rclone then cannot match the file, and stores it again, for good.
 To store the bytes again at the copy would not do: rclone deletes its file even if that copy fails, and sends none if the dates match.
 
 It costs this: such an object has different ETags at fronts with and without the term, and rclone restores it without its date from the latter.
 
-### Under `--checksum`
-rclone then goes by the MD5 alone, and takes the size for proof if there is none. If a listing's ETag is no MD5, it sends a HEAD and looks for the metadata `md5chksum`. Every GET replaces what it knew of the object, and a download is checked against that.
-So a signed HEAD now has an `md5chksum` that matches nothing, and a GET has none. The value differs each time, so that two such objects do not match each other. It has a fixed start, by which a front drops it from a copy that repeats it.
+## What is left
+Under `--checksum` or `--size-only`, rclone compares only sizes if it has no MD5. It stores nothing, deletes the file and exits 0.
+
+## A fix that was undone: a made-up MD5
+If a listing's ETag is no MD5, `--checksum` sends a HEAD and looks for the metadata `md5chksum`. So a signed HEAD was given a random one, and a GET none, since a download is checked against what its GET said. `move --checksum` then stored the file for good.
+We expected only that `rclone check` would complain. But rclone believes the value wherever it goes. A model that tested S3 found the following, each with the earlier front as its control. The first two need no fault.
+
+| rclone | command | what it destroyed |
+|---|---|---|
+| 1.60, 1.73 | `copy` of such an object to a bucket with a term, no flags | The copy succeeded. rclone compared the made-up MD5 with the copy's true one, said "corrupted on transfer" and deleted the destination key, even one that had held a good copy before: 4 of 4 |
+| 1.73 | `copy` of 260 MiB to another provider, no flags | It exited 0 and stored the made-up MD5 there. Every restore from there then failed as corrupt and removed its download, though the bytes were sound |
+| 1.60 | `copy --checksum` to a folder that had the file | The sound object was downloaded over the good file at every run. With the front killed meanwhile, the file was left with 0 bytes |
+
+Also `rclone md5sum` printed a false MD5, and `copy --checksum` over an equal permanent object failed for ever. That was worse than the bug. The code is in [the patch](../unmerged/b5121-b5125-b5360-attempt.patch), and the same scripts show none of it now.
+
+## What else could be done
+A second model checked this with rclone 1.60, 1.63 and 1.73. `move --size-only` to a bucket and `copy --size-only` from it send the same requests, so they get the same listing. If that has the key with its true size, the move deletes the file and asks nothing more.
 
 | option | why not |
 |---|---|
-| A false ETag in the form of an MD5 | It would differ from the GET's, which clients send back in `If-Match` |
-| A false MD5 in the GET too | rclone would delete each download as corrupt |
-| An error for the HEAD | It refuses a live object to every signed reader |
+| Leave the key out | It breaks P90, and a sync from the bucket deletes the local file |
+| Fail the page | P91 allows that, but rclone then does not work (P195). [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md) shows what such a refusal did |
+| List another size | It is a wrong answer. With size 0, tried through a proxy, the move stored the file for good and `copy`, `cat` and `cat --offset` were right, but `cat --tail 50` gave the whole file |
+| A false MD5 in the ETag or the GET | rclone would delete each download as corrupt |
+| Make the object permanent when it is listed | A read would spend quota, and undo the term that the writer chose |
+| Record the term with the bucket, or give readers a key of their own | Either should escape the argument, but is a new feature. Neither was tried |
 
-It costs this, by rclone's source: `rclone check` without `--download` calls such an object different, `--checksum` downloads it at every run, and rclone's check of a copy of it into a bucket with a term fails.
-A copy in several streams to another provider can take the made-up value along.
-
-## What is left
-Under `--size-only` rclone compares the sizes in a listing, and asks nothing more.
-
-### Why no fix seems possible
-Nobody else has checked this yet.
-1. `rclone move --size-only DIR front:b` and `rclone copy --size-only front:b DIR` send the same signed listing, so they get the same answer.
-2. If it has the key with its true size, the move deletes the file with no further request.
-3. If it lacks the key or is an error, the copy does not get a live object, which breaks P90.
-4. If it has another size, it is a wrong answer, and a reader that asks for ranges by that size gets a wrong file.
-5. The front could make the object permanent before it lists it, but then a read spends quota and undoes the term that the writer chose.
+So a fix is not impossible, but we know of none without a wrong answer, a refusal or a new feature.
 
 ## Tests
 `TestAnswersThatToolsActOn` in `s3/cmd/holdfast-s3`, which has an expected failure for what is left.

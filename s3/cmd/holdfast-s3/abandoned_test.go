@@ -267,6 +267,13 @@ func testCopyOfLostObject(t *testing.T) {
 		broken = errors.New("it is listed with its size and MD5, which is all that rclone compares under --checksum")
 	}
 	knownbug.Shows(t, "B5125", broken)
+
+	var overwritten error
+	const inPlace = "User-Agent: rclone/v1.60.1"
+	if head := f.do("HEAD /b/lost", "", inPlace); head.status == 200 && head.header.Get("X-Amz-Meta-Mtime") == "" && f.do("GET /b", "", inPlace).status == 200 {
+		overwritten = errors.New("it is shown as unlike its file to an rclone that would download it over that file")
+	}
+	knownbug.Shows(t, "B5360", overwritten)
 }
 
 // TestACompleteOutlastsItsCallersTimeout has the hosts keep the proofs waiting (B1504).
