@@ -5,7 +5,7 @@ Status: partly fixed. Effect: loss.
 ## How it showed
 A model that tested S3 saw rclone empty a folder after [a HEAD that got 409](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md), and asked whether a passing 503 would do the same. It did, with a sound object and no such refusal in the front.
 With the only keeper down until the listing came, rclone 1.60's `sync front:b/d/state.tar DIR` got 503 for its HEADs, deleted everything in `DIR` and exited 0. So did 1.60 and 1.63 when a proxy gave the 503s. 1.73 exits 1.
-These runs had `--low-level-retries 2`, and so six HEADs. With no fault, `DIR` was untouched.
+These runs had `--low-level-retries 2`, and so six HEADs. With its default retries, 1.60 was still sending HEADs when it was stopped after ten minutes of 503s, so that takes a longer outage. With no fault, `DIR` was untouched.
 
 ## Cause
 rclone sends a HEAD to learn whether its source is a file, and takes any error for "it is a folder". The listing of `d/state.tar/` is then rightly empty, and it syncs that.
