@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -37,24 +38,26 @@ var padding = rpc.Call[int, []byte]{Path: "/test/padding"}
 func TestIdleConnectionsAreBoundedByTheirMemory(t *testing.T) {
 	const peers = 12
 	for size, kept := range map[int]int64{10: peers, 60_000: 3} {
-		simtest.Run(t, func(t *testing.T) {
-			network := rpctest.NewNetwork()
-			var open atomic.Int64
-			client := rpc.NewClient(network.Anyone(), rpc.ClientOptions{Dial: rpctest.Dial(t), MaxIdleBytes: 160 << 10, Watch: func(c net.Conn) net.Conn {
-				open.Add(1)
-				return slowToClose{c, sync.OnceFunc(func() { open.Add(-1) })}
-			}})
-			defer client.Close()
-			for range peers {
-				node := rpctest.Start(t, network.Anyone())
-				padding.Handle(node.Server, func(_ context.Context, _ rpc.Caller, size int) ([]byte, error) { return make([]byte, size), nil })
-				if reply, err := padding.Do(t.Context(), client, node.Peer, size); err != nil || len(reply) != size {
-					t.Fatal(len(reply), err)
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				network := rpctest.NewNetwork()
+				var open atomic.Int64
+				client := rpc.NewClient(network.Anyone(), rpc.ClientOptions{Dial: rpctest.Dial(t), MaxIdleBytes: 160 << 10, Watch: func(c net.Conn) net.Conn {
+					open.Add(1)
+					return slowToClose{c, sync.OnceFunc(func() { open.Add(-1) })}
+				}})
+				defer client.Close()
+				for range peers {
+					node := rpctest.Start(t, network.Anyone())
+					padding.Handle(node.Server, func(_ context.Context, _ rpc.Caller, size int) ([]byte, error) { return make([]byte, size), nil })
+					if reply, err := padding.Do(t.Context(), client, node.Peer, size); err != nil || len(reply) != size {
+						t.Fatal(len(reply), err)
+					}
 				}
-			}
-			if open.Load() != kept {
-				t.Errorf("after replies of %d bytes, %d connections are kept, and not %d", size, open.Load(), kept)
-			}
+				if open.Load() != kept {
+					t.Errorf("after replies of %d bytes, %d connections are kept, and not %d", size, open.Load(), kept)
+				}
+			})
 		})
 	}
 }
