@@ -65,6 +65,21 @@ The sums over all hosts still apply, for sides, guests and downloads, so no fore
 
 Hosts that are alike to within a quarter are summed, since every store asks for a forecast. For 40,000 unlike hosts that moves it by under 1%.
 
+## At the new limit
+These are the model's, with levelling as of 4d7de4ed. [The manual](../docs/performance.md#by-the-model) has the flags.
+
+| | seeds | per cent of the shelves moved | heal time | forecast | PB admitted |
+|---|---|---|---|---|---|
+| equal links, 1.71 PB | 41 to 43 | 5.0, 5.3, 5.0 | 0.72, 0.72, 0.72 | 0.82, 0.83, 0.82 | 1.75 each |
+| `--spread 1`, 1.46 PB | 41 to 43 | 5.3, 5.0, 4.7 | 0.74, 0.74, 0.72 | 0.83, 0.83, 0.84 | 1.48 each |
+| homes, 1.46 PB | 31 to 33 | 6.1, 5.8, 6.4 | 0.42, 0.36, 0.36 | 0.80, 0.78, 0.79 | 1.52, 1.55, 1.53 |
+| that, with `TRIAL_NO_STANDBY=1` | 34 | 5.2 | 0.64 | 0.78 | 1.55 |
+| likewise, 1.53 PB | 35 to 37 | 5.4, 6.1, 5.6 | 0.67, 0.76, 0.72 | 0.81, 0.87, 0.85 | 1.58, 1.50, 1.53 |
+
+With no storm, seeds 51 to 53 sent 1.93, 2.10 and 2.23 shelves for each one lost. Hosts uploaded 928, 917 and 970 GB a month, and their p99 was 1,392, 1,370 and 1,482.
+Before levelling, and above the limit, the first two rows took 0.80, 0.86 and 0.86 at 1.81 PB, and 0.92, 0.84 and 0.82 at 1.60.
+With an earlier draft of levelling, 1,000 homes with no standby took 0.72 and 0.86 at 1.41 PB. 4,000 with their standbys and shelves of 2 GB took 0.93, though 99 shelves in 100 took 0.40, which was not traced.
+
 ## `plan` under outages
 It dealt the seats that standbys take back as if nothing levelled them. It now takes three quarters of that unevenness away, which is fitted to the model: for 1,000 homes on equal links it gives 1.51 PB, and the model's keepers 1.52 to 1.55.
 
