@@ -1,7 +1,66 @@
 # Levelling the seats
 
-- **Problem.** Each outage moves a host's seats to those that stay up. After ten days of homes' outages the fullest hosts have 2.7 times the mean, their proofs fill their disks, and keepers admit 1.2 PB of the 1.9 that a young swarm takes.
+- **Problem.** Each outage moves a host's seats to those that stay up. After ten days of homes' outages the fullest hosts have 2.5 times the mean, their proofs fill their disks, and keepers admit 1.1 PB.
 - **Choice.** In the calm, a [standby](standbys.md) on an emptier machine takes its seat back from a fuller holder. Nothing is sent, and the holder becomes the standby.
+- **Figure.** By the model they now admit 1.5 PB, which meets the bar of 1.4 and misses the aim of 1.7. No real disk has confirmed that.
+
+## Before and after
+`drill model --targets-storm --hard-disks --keepers 1 --sides 2 --hosts 1000 --shelf-size 541MB --files 101 --outages home --age 10 --days 2.2 --storm-every 1`, with `--level=false` for before.
+1.5 PB is `--groups 11082 --space 432GB`, and 1.9 PB is `--groups 14037 --space 548GB`. Each run has a storm on days 10, 11 and 12, of 5 to 9% of the seats with the outages meanwhile. None of these seeds was tuned on.
+The forecast is the one that goes host by host. It admits 2 to 6% less than the one used for the options below.
+
+| load | seed | levelling | PB admitted before each storm | heal time of each | p99 of seats, times the mean | shelves sent for each lost |
+|---|---|---|---|---|---|---|
+| 1.5 PB | 5313 | no | 1.11, 1.06, 1.05 | 0.55, 0.57, 0.61 | 2.4 to 2.6 | 1.52 |
+| | | **yes** | **1.49**, 1.41, 1.42 | 0.37, 0.36, 0.53 | 1.4 to 1.5 | 1.54 |
+| | 5314 | no | 1.10, 1.07, 1.05 | 0.52, 0.54, 0.68 | 2.5 to 2.6 | 1.79 |
+| | | **yes** | **1.55**, 1.47, 1.45 | 0.40, 0.42, 0.42 | 1.4 to 1.5 | 1.66 |
+| 1.9 PB, filled when young | 5311 | no | 1.03, 1.00, 0.98 | 1.02, 0.39 (a loss of 2%), 1.60 | 2.7 to 2.8 | 1.78 |
+| | | **yes** | 1.48, 1.40, 1.37 | **0.42, 0.53, 0.50** | 1.4 to 1.6 | 1.59 |
+| | 5312 | no | 1.00, 0.97, 0.96 | 1.05, 1.46, 1.55 | 2.7 to 2.8 | 1.70 |
+| | | **yes** | 1.43, 1.34, 1.32 | **0.50, 0.57, 0.56** | 1.5 to 1.7 | 1.77 |
+
+The levelled runs at 1.9 PB had a draft of that forecast, which admits about 2% less. The storms are quick because most seats have a standby, which admission does not count on. Storms with no good standby were not run again.
+Seed 5313 counted 325 shelves as moved wrongly, and one run without levelling counted 204. That looks like [B3952](bugs/b3952-the-aged-model-moved-a-good-hosts-shelves.md), and was not traced.
+
+The storms' losses flatter the last column. With no storm (`--hosts 4000 --groups 16000 --space 80GB --age 10 --days 4 --first-storm -1 --seed 5315`) it is **2.03 before and 1.97 after**: under the bar of 2.1, and short of the aim of 1.7.
+
+**What it costs.** About 0.4 of all seats move each day, which is 50 writes a second for 1.5 PB. Each takes the standby's disk about 7 s, for one read and three challenges, so some 13 minutes of a disk a day. The model charges that, and takes up to three times as long to run.
+The old holder's shelf keeps its room for a day, and counts as trash in the forecast, where homes are at the cap already.
+
+**What stands in the way of 1.7.** A tenth of the hosts are in their first day, have no standby, and hold 0.4 of the mean. Another 7.5% are away. Only transfers could fill the first.
+
+## Options
+Seed 1 at 1.5 PB, aged seven days, with two storms and one run each. Runs that should be alike differ by about 0.05 PB. [A patch](unmerged/levelling-trials.patch) has the switches, for the code of that time.
+
+| change, by itself | PB admitted | shelves sent |
+|---|---|---|
+| none: take up to 0.9 of the level, from machines above it | 1.49, 1.41 | 1.83 |
+| take up to 0.8; up to 1 | 1.56, 1.49; 1.51, 1.47 | 1.84; 1.83 |
+| give only above 1.1; above 0.9, and take up to 0.85 | 1.47, 1.44; 1.51, 1.46 | 1.74; 1.69 |
+| four times as many moves in a turn | 1.49, 1.50 | 1.79 |
+| spares count half against a host's weight; not at all | 1.49, 1.41; 1.43, 1.42 | 1.61; 1.61 |
+| a host that comes back keeps its age | 1.57, 1.54 | 1.56 |
+
+Only the last row stands out in both columns. To count spares less may save traffic, but admits no more, and was left.
+
+**Two wrong guesses.**
+- The model made a newcomer of every host that came back with no seat, as our entries said that keepers do. Nearly half of all hosts were then newcomers, and their limit kept the older ones full.
+  We set out to change the keepers, and found that an inventory already restores a host's age from its strays' labels. `TestAHostThatIsBackTakesSeatsFromFullerOnesWithNothingSent` fails without that. So only the model changed, and the figures for before have that change too.
+- The first version let newcomers take seats back, and asked for no room. Where 200 hosts offered twice what they held, 15 repairs were then late, against none without levelling. It had used up groups' seats for newcomers, and kept trash from giving way.
+  With the ages right and both rules, three seeds had none late, and sent 2.6 to 3.0 shelves for each lost, against 2.5 to 2.7 without levelling. Such a cramped network levels half as much.
+
+## The simulator
+| seeds | faults | levelling moves | result |
+|---|---|---|---|
+| 5300001 to 5300012, on the first version | `homes` | 124, in all 12 | All passed |
+| 5300101 to 5300200, on the first version | as drawn | 453, in 52 | All passed |
+| 5300201 to 5300260 | `homes,keeper-restart-all,host-slow,churn` | 699, in 54 | 17 broke `progress`, and one `not-robbed`, which was the judge's gap below |
+
+That last mix takes away so many hosts that stores stop with or without levelling: 18 of the same seeds failed on f8d5595a.
+Seed 5300235 also broke `repaired`. It does so too in a build that orders no levelling move, but did not on f8d5595a under four schedules. Its rebuilds ended with holes from before any host was back. That was not traced further.
+
+On real processes, `check/run --seed 5301 --shelf-size 256KB` kept every promise, with 97 levelling moves.
 
 ## The rule
 `planner/level.go` decides, and `repair/level.go` acts. The *level* is the seats that a machine with a typical link would have if all were even.

@@ -33,7 +33,10 @@ Rounds of the real planner until all of the other shelves have a host, with ever
 | 40,000 | 5,000 | 5,000 | 1 | not in 7 | 7 |
 
 `drill model --targets-storm --hard-disks --seed 77`, with no such seats, healed in 0.79 of the deadline before and 0.78 after. The whole model took 47 s of processor before and 73 s after, in one run each on a busy machine.
-That is probably the two further budgets, which a storm's last idle hosts use up in most rounds. It was not profiled.
+That is probably the two further budgets, which a storm's last idle hosts use up in most rounds. It was not profiled then.
+
+**Won back later,** with the same choices by the planner. A profile showed that each search looked up all 24 seats of its group in the histories, up to three times, and copied each host that it looked at. The planner now keeps its moves by group, and looks at hosts in place.
+Under the profiler the first took the model from 83 to 59 s, together with a cheaper comparison in the queue's sort and fewer collections, and the second to 54. In three runs each, in turn, it went from 67, 69 and 80 s to 45, 44 and 45. The code from before the three budgets took 49 s beside them.
 
 ## What is left
 - A seat that is passed over is not looked at, so its clock takes no step until its turn in the sweep.

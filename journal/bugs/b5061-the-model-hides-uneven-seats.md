@@ -18,3 +18,5 @@ The entries that quoted the old figures now say so.
 
 ## Tests
 `TestAHostWithMoreSeatsHasLessOfItsDiskLeftForRepair`, which was the expected failure, and `TestTheModelsForecastCountsDisksAndTrash`, in `internal/drill/model`.
+
+The seats themselves are now [levelled](../levelling-the-seats.md). That entry has the new figures, and a second error of the model's: it made a newcomer of each host that came back.
