@@ -28,6 +28,8 @@ The storms' losses flatter the last column. With no storm (`--hosts 4000 --group
 **What it costs.** About 0.4 of all seats move each day, which is 50 writes a second for 1.5 PB. Each takes the standby's disk about 7 s, for one read and three challenges, so some 13 minutes of a disk a day. The model charges that, and takes up to three times as long to run.
 The old holder's shelf keeps its room for a day, and counts as trash in the forecast, where homes are at the cap already.
 
+The level is the mean of the hosts that have a seat. So if all of those are exactly even, as can be among n+1 hosts, a host with none takes none back until it has been drawn for one. A model that tested levelling saw that.
+
 **What stands in the way of 1.7.** A tenth of the hosts are in their first day, have no standby, and hold 0.4 of the mean. Another 7.5% are away. Only transfers could fill the first.
 
 ## Options

@@ -20,13 +20,14 @@ func (w *world) holdingsNow() forecast.Holdings {
 	for _, h := range w.hosts {
 		if h != nil && h.standing == good {
 			weight := w.swarm.Hosts[h.num].Weight
-			links = append(links, forecast.Helper{Up: h.rate, Shelves: h.held, Weight: weight})
+			links = append(links, forecast.Helper{Up: h.rate, Disk: disk, Shelves: h.held, Weight: weight})
 			disks = append(disks, forecast.Helper{Up: disk, Shelves: h.held, Weight: weight})
 			all.Hosts += int64(min(1, h.held))
 			all.Outages += int64(h.trash.kept-len(h.trash.away)) * int64(w.ShelfSize)
 		}
 	}
 	all.Links, all.Disks = forecast.Uploads(w.Code, links), forecast.Uploads(w.Code, disks)
+	all.Helpers = forecast.Sum(w.Code, links)
 	return all
 }
 
