@@ -57,6 +57,7 @@ Only the last row stands out in both columns. To count spares less may save traf
 |---|---|---|---|
 | 5300001 to 5300012, on the first version | `homes` | 124, in all 12 | All passed |
 | 5300101 to 5300200, on the first version | as drawn | 453, in 52 | All passed |
+| 5300301 to 5300380 | as drawn | 604, in 42 | All passed |
 | 5300201 to 5300260 | `homes,keeper-restart-all,host-slow,churn` | 699, in 54 | 17 broke `progress`, and one `not-robbed`, which was the judge's gap below |
 
 That last mix takes away so many hosts that stores stop with or without levelling: 18 of the same seeds failed on f8d5595a.
