@@ -34,6 +34,7 @@ type queue struct {
 	last             []Challenge   // see [Challenge.Last]
 	sinceLast        int           // how many others have begun since one of those
 	backedUp         time.Duration // when the queue was last empty
+	keptUp           time.Duration // when the latest challenge that began promptly was queued
 	left             time.Duration // when a permit was last returned
 	begun, begunLast int           // challenges in this beat, and in the one before
 	beatBegan        time.Duration
@@ -48,6 +49,8 @@ type Challenge struct {
 	Last  bool
 	Bytes int64 // of its answer, to charge to the link; zero under Merkle proofs
 	Run   func(context.Context, *Permit)
+
+	queued time.Duration
 }
 
 // A Permit is the right to run one challenge.
@@ -59,7 +62,7 @@ type Permit struct {
 func (q *queue) add(now time.Duration, s Challenge) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if s.Last {
+	if s.queued = now; s.Last {
 		q.last = append(q.last, s)
 		return
 	} else if len(q.waiting) == 0 {
@@ -68,8 +71,8 @@ func (q *queue) add(now time.Duration, s Challenge) {
 	q.waiting = append(q.waiting, s)
 }
 
-// next takes the first challenge from the queue, if a permit is free.
-func (q *queue) next() (s Challenge, ok bool) {
+// next takes the first challenge from the queue, if a permit is free. It is prompt if it was queued since the given time.
+func (q *queue) next(prompt time.Duration) (s Challenge, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting)+len(q.last) == 0 || q.running >= q.room {
@@ -80,6 +83,9 @@ func (q *queue) next() (s Challenge, ok bool) {
 		from, q.sinceLast = &q.last, 0
 	}
 	s, (*from)[0] = (*from)[0], Challenge{}
+	if from == &q.waiting && s.queued >= prompt {
+		q.keptUp = s.queued
+	}
 	*from, q.running, q.begun = (*from)[1:], q.running+1, q.begun+1
 	return s, true
 }
@@ -135,7 +141,7 @@ func (q *queue) size() int {
 }
 
 // lag returns how late the next challenges are. It leaves out any delay from before the queue
-// backed up, as when a host was silent, since that is not the keeper's doing.
+// backed up or while it was quick, as when a host was silent or slow, since that is not the keeper's doing.
 func (q *queue) lag(now time.Duration) time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -143,7 +149,7 @@ func (q *queue) lag(now time.Duration) time.Duration {
 	for _, s := range q.waiting[:min(len(q.waiting), usualPermits)] {
 		due = min(due, s.Due)
 	}
-	return max(0, now-max(due, q.backedUp))
+	return max(0, now-max(due, q.backedUp, q.keptUp))
 }
 
 func (q *queue) noteAnswer(t *Permit) {
@@ -197,7 +203,7 @@ func (s *Service) Tick() {
 // startNext starts a challenge for each free permit.
 func (s *Service) startNext() {
 	for s.Tasks.Context().Err() == nil && !s.linkIsFull() {
-		c, ok := s.queue.next()
+		c, ok := s.queue.next(s.SteadyTime() - s.Deadline.Prompt())
 		if !ok {
 			return
 		}

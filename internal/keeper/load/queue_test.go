@@ -49,7 +49,7 @@ func TestChallengesThatGoLastGetOneTurnInSixteenAndAreNoLag(t *testing.T) {
 	}
 	var turns []int
 	for turn := 1; ; turn++ {
-		if c, ok := q.next(); !ok {
+		if c, ok := q.next(0); !ok {
 			break
 		} else if c.Last {
 			turns = append(turns, turn)
@@ -57,5 +57,22 @@ func TestChallengesThatGoLastGetOneTurnInSixteenAndAreNoLag(t *testing.T) {
 	}
 	if len(turns) != 10 || turns[0] != lastEvery || turns[1] != 2*lastEvery {
 		t.Errorf("they had the turns %v", turns)
+	}
+}
+
+// B1702: a storm's queue is never empty. The overdue shelves of a few slow hosts made a keeper that kept up seem minutes behind.
+func TestAQueueThatIsNeverEmptyIsBehindOnlyIfItIsSlow(t *testing.T) {
+	const prompt, start = 10 * time.Second, time.Hour
+	for wait, behind := range map[int]bool{3: false, 30: true} {
+		q, now := queue{room: maxPermits}, start
+		for second := range 200 {
+			now += time.Second
+			if q.add(now, Challenge{Due: start}); second >= wait {
+				q.next(now - prompt)
+			}
+		}
+		if lag := q.lag(now); lag > 90*time.Second != behind || lag < time.Duration(wait-1)*time.Second {
+			t.Errorf("challenges wait %d s in the queue, and its lag is %v", wait, lag)
+		}
 	}
 }
