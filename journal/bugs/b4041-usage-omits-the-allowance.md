@@ -10,7 +10,7 @@ The admin's `operator list` has both figures, though it prints the allowance as 
 `usage` printed only the bytes that are stored for good and the quota, in JSON too.
 
 ## Fix
-The keepers' answer has both figures, which a [dry run](b5155-a-dry-run-does-not-ask-for-room.md) needs too. `usage` prints a second line if there is an allowance, and its JSON has `temporary_today` and `temporary_allowance` unless they are zero. An older keeper leaves them out.
+The keepers' answer has both figures. `usage` prints a second line if there is an allowance, and its JSON has `temporary_today` and `temporary_allowance` unless they are zero. An older keeper leaves them out.
 
 ## Tests
 `TestAnOperatorsUsageHasItsAllowanceForTemporaryFiles` in `internal/keeper/tests/terms`.

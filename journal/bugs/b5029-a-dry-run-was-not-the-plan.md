@@ -11,7 +11,7 @@ Two models saw it as operators. A dry run also said "would store" of a file that
 ## Fix
 That type is gone. A dry run is the real job, which stops short of each upload, version and deletion, and prints `would delete` for the last. It reads the list if there is one.
 
-It did not ask whether the quota or the allowance has room, which was [B5155](b5155-a-dry-run-does-not-ask-for-room.md).
+It still does not ask whether the quota or the allowance has room, which is [B5155](b5155-a-dry-run-does-not-ask-for-room.md).
 
 ## What it costs
 A dry run into a name has unchanged files proved, as the real run does, and with `--remove` reads them back.

@@ -185,24 +185,21 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 		}
 	}
 	f.read, f.mayChangeUnseen = time.Now(), s.mirrors && s.DryRun == nil && f.size() > 0 && !showsWrites(f.path)
-	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content, versionQuota+p.unnamed.Load())
+	opts := append(s.optionsFor(f.upload), client.WithSpareQuota(versionQuota+p.unnamed.Load()))
+	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content, opts)
 	if err != nil {
 		return err
 	}
 	f.object = client.Object{Key: f.result.Path, Content: content}
 	f.tellStored(content)
-	if old.Key != "" {
-		if f.old = old.Content; isOld {
-			// Before a file is removed, this client must itself have had a version with it acknowledged.
-			f.object, f.listed = old, !s.Remove && (f.mount == "" || f.mount == old.Meta[mountNote]) && (s.DryRun != nil || p.isConfirmed(ctx, old))
-		} else if len(f.old.Pieces()) > 1 && f.old.Size() == f.size() {
-			f.resent = f.mayHave(ctx, f.old) && !f.hasChanged()
-		}
-	}
 	if s.DryRun != nil {
 		f.result.Size, f.result.Had = f.size(), isOld && old.Key != ""
-		if err := s.DryRun.chargeRow(ctx, f); err != nil {
-			return err
+	} else if old.Key != "" {
+		if f.old = old.Content; isOld {
+			// Before a file is removed, this client must itself have had a version with it acknowledged.
+			f.object, f.listed = old, !s.Remove && (f.mount == "" || f.mount == old.Meta[mountNote]) && p.isConfirmed(ctx, old)
+		} else if len(f.old.Pieces()) > 1 && f.old.Size() == f.size() {
+			f.resent = f.mayHave(ctx, f.old) && !f.hasChanged()
 		}
 	}
 	p.unnamed.Add(f.rowQuota())

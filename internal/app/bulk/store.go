@@ -210,7 +210,7 @@ func (s *Store) put(ctx context.Context, u *upload, r *Result) (err error) {
 	opts := append(s.optionsFor(*u), client.WithRoot(&r.Root), client.WithEnds(&r.Ends))
 	if r.Term = s.Term; s.DryRun != nil {
 		r.Size = u.size()
-		return s.rehearse(ctx, *u, s.Term, 0)
+		return s.search(ctx, *u)
 	} else if u.isStream() {
 		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)
 		return err

@@ -76,11 +76,10 @@ func (p *proofs) isWhole(ctx context.Context, stored client.Stored, depth client
 
 // contentOf uploads a file, unless old has its bytes and can be read. So a second run stores nothing, unless something was lost.
 // Temporary content never stands for a store, which must last for good, or for a whole term from now.
-func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.Content, spare int64) (_ client.Content, isOld bool, err error) {
+func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.Content, opts []client.PutOption) (_ client.Content, isOld bool, err error) {
 	var content client.Content
-	term, opts := s.Term, append(s.optionsFor(u), client.WithSpareQuota(spare))
 	if u.isStream() && s.DryRun != nil {
-		return content, false, s.rehearse(ctx, u, term, spare)
+		return content, false, s.search(ctx, u)
 	} else if u.isStream() {
 		content, err = p.client.Upload(ctx, s.stream(ctx, u.path), opts...)
 	} else if file, openErr := s.open(u); openErr != nil {
@@ -94,10 +93,10 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 			if isOld, err = p.areWhole(ctx, old.Pieces()); err != nil || isOld && (!s.Remove || p.readsBack(ctx, old)) {
 				return old, isOld, err
 			}
-			term, opts = 0, append(opts, client.WithTerm(0)) // The name would refuse these bytes with a term.
+			opts = append(opts, client.WithTerm(0)) // The name would refuse these bytes with a term.
 		}
-		if s.DryRun != nil && (u.size() > client.MaxPacked || term.IsTemporary() && u.size() > 0) { // Any other upload stays in memory.
-			return content, false, s.rehearse(ctx, u, term, spare)
+		if s.DryRun != nil && (u.size() > client.MaxPacked || s.Term.IsTemporary() && u.size() > 0) { // Any other upload stays in memory.
+			return content, false, s.search(ctx, u)
 		} else if content, err = p.client.UploadOpened(ctx, file, opts...); err == nil && same && u.hasChanged() {
 			err = client.ErrChanged
 		}

@@ -124,8 +124,14 @@ func (w *partWriter) addAll(ctx context.Context, r io.ReaderAt) (slot.ContentID,
 func (u *Uploader) knownParts(ctx context.Context, r io.ReaderAt, from, size int64) map[int64]int64 {
 	known, partSize := map[int64]int64{}, u.core.PartSize()
 	isKnown := func(start int64) bool {
-		id, err := hashPart(ctx, r, start, min(partSize, size-start))
-		return err == nil && u.hasPermanent(ctx, id)
+		if id, err := hashPart(ctx, r, start, min(partSize, size-start)); err == nil {
+			for loc := range u.finder.LocationsOf(ctx, id) {
+				if !loc.Place.Entry.Term.IsTemporary() {
+					return true
+				}
+			}
+		}
+		return false
 	}
 	if from >= size || !isKnown(from) && !isKnown((size-1)/partSize*partSize) {
 		return nil
