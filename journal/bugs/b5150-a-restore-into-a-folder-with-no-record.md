@@ -10,20 +10,22 @@ The same happened in a folder that was filled by an earlier release, or by a cop
 A restore knew another version's files only by the record that the earlier restore left with its target folder. With no record, every file counted as the user's own.
 
 ## Fix
-A file that neither this version nor a recorded one has is looked for in the name's other versions. It is left over if one has the same bytes at that path. With no keeper, the search begins at the highest version that the hosts show.
+A file that neither this version nor a recorded one has is looked for in the name's other versions. It is left over if one has the same bytes at that path. With no keeper, the search begins at the highest version that the hosts show, and is [bounded](b5381-a-restore-waited-for-a-keeper.md).
 
 | the folder | versions that are read | if one cannot be |
 |---|---|---|
 | Has no record, and has some of this version's paths | All, up to 10,000 | The restore is refused |
+| The same, with no keeper | As many as 10 s allow | It goes on |
 | Any other | The latest eight, and the eight up to this one, for 10 s at most | It goes on |
 
 To refuse every file that the version lacks would refuse a folder with the user's own files. To read all versions each time would make every restore beside such a file as slow as the name is old.
 
 ## What it costs
 A restore looks up each file that is already in the folders that it writes to. If some are unknown, it reads up to 16 versions more, and once all of them. A name with more than 10,000, or with a lost one, needs the user's own files moved away for that once.
+That search lists each version once for each unknown file. A model that tested the fix measured 17 and 30 s on busy cores, against 1 s, with 20,000 of the name's files, 3,000 of the user's among them, and 151 versions. At 10,000 versions that would be 20 minutes or more. A comparison of two listings that skips their shared nodes would end it, and the client has none.
 
 ## Tests
 `TestARestoreRefusesAnotherVersionThatHasNoRecord` in `internal/keeper/tests/names`. Its last case is the expected failure.
 
 ## Known issue
-Files with no record still pass for the user's own in three cases: they have changed since they were restored; they came from another folder of the name, by `--strip`; or their version is not among those 16, and they were moved into a folder that has a record, or that has none of this version's paths. Restore a database into an empty folder.
+Files with no record still pass for the user's own in four cases: they have changed since they were restored; they came from another folder of the name, by `--strip`; no keeper answers, and their version is not reached in 10 s; or their version is not among those 16, and they were moved into a folder that has a record, or that has none of this version's paths. Restore a database into an empty folder.

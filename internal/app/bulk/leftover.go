@@ -60,7 +60,7 @@ func (n *NameRestore) checkNoneLeftOver(ctx context.Context) (sure bool, _ error
 	if l.count == 0 {
 		return !l.unsure, err
 	}
-	return false, rpc.Errorf(rpc.Failed, "%s would be a mix of two states: it has files of another version that this one lacks, %d in all, such as %s. Delete those, or restore into an empty folder",
+	return false, rpc.Errorf(rpc.Failed, "%s would be a mix of two states: it has files of another version that this one lacks, %d in all, such as %s. Move those away, or restore into an empty folder",
 		n.Into, l.count, strings.Join(l.shown, ", "))
 }
 

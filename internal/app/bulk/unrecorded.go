@@ -20,6 +20,7 @@ const (
 	// looks. At three reads each, that is about an hour from far away. With more, or one that cannot be read, the restore is refused.
 	maxSearched = 10_000
 	// Any other folder's files are most likely the user's own, so only a few versions are read, and only for so long.
+	// That time also bounds a search with no keeper, since a version that is given by its number must be restored without one.
 	fewSearched, fewSearchedTime = 8, 10 * time.Second
 )
 
@@ -32,19 +33,30 @@ func (l *leftOvers) searchOtherVersions(ctx context.Context) error {
 	defer root.Close()
 	slices.Sort(l.unknown)
 	l.compared = map[fileVersion]bool{}
-	if !l.unrecorded || !l.overlaps {
-		brief, cancel := context.WithTimeout(client.WithoutRetries(ctx), fewSearchedTime)
+	name, err := l.Client.OpenName(l.restoring("").name())
+	if err != nil {
+		return err
+	}
+	asking, cancel := briefly(ctx, fewSearchedTime/2)
+	defer cancel()
+	latest, err := name.Snapshot(asking)
+	if needsAll := l.unrecorded && l.overlaps; err != nil || !needsAll {
+		brief, cancel := briefly(ctx, fewSearchedTime)
 		defer cancel()
-		_ = l.searchFrom(brief, root, l.Version, fewSearched)
-		if latest, err := l.latest(brief, false); err == nil && latest.Version() != l.Version.Version() {
-			_ = l.searchFrom(brief, root, latest, fewSearched)
+		limit := fewSearched
+		_ = l.searchFrom(brief, root, l.Version, limit)
+		if needsAll {
+			limit = maxSearched
+			latest, err = name.Highest(brief)
+		}
+		if err == nil && (needsAll || latest.Version() != l.Version.Version()) {
+			_ = l.searchFrom(brief, root, latest, limit)
 		}
 		return ctx.Err()
+	} else if latest.Version() < l.Version.Version() {
+		latest = l.Version
 	}
-	latest, err := l.latest(ctx, true)
-	if err == nil {
-		err = l.searchFrom(ctx, root, latest, maxSearched)
-	}
+	err = l.searchFrom(ctx, root, latest, maxSearched)
 	if err == nil || ctx.Err() == context.Canceled {
 		return ctx.Err()
 	}
@@ -55,20 +67,12 @@ func (l *leftOvers) searchOtherVersions(ctx context.Context) error {
 	return rpc.Errorf(code, "%s has no record of a restore, and %.200q may be left over from another version: %v. Move away what this version lacks, or restore into an empty folder", l.Into, l.unknown[0], err)
 }
 
-// latest returns the name's latest version. If only hosts can say, and may, it is the highest that they show.
-func (l *leftOvers) latest(ctx context.Context, askHosts bool) (*client.Snapshot, error) {
-	name, err := l.Client.OpenName(l.restoring("").name())
-	if err != nil {
-		return nil, err
+// briefly returns the context of a step that may fail. It leaves most of the time before a deadline to the restore.
+func briefly(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)/4)
 	}
-	latest, err := name.Snapshot(client.WithoutRetries(ctx))
-	if err != nil && askHosts {
-		latest, err = name.Highest(ctx)
-	}
-	if err == nil && latest.Version() < l.Version.Version() {
-		return l.Version, nil
-	}
-	return latest, err
+	return context.WithTimeout(client.WithoutRetries(ctx), limit)
 }
 
 var errTooManyVersions = rpc.Errorf(rpc.Failed, "the name has too many to search")
@@ -117,9 +121,9 @@ type fileVersion struct {
 	sum  client.ContentID
 }
 
-// isCopy is false of an empty file, which anyone may have made.
+// isCopy does not ask whether the content can still be read, so the file may be its last copy.
 func (l *leftOvers) isCopy(ctx context.Context, root *os.Root, file fileVersion, content client.Content) bool {
-	if info, err := root.Lstat(file.name); err != nil || info.Size() != content.Size() || info.Size() == 0 {
+	if info, err := root.Lstat(file.name); err != nil || info.Size() != content.Size() || !info.Mode().IsRegular() {
 		return false
 	}
 	l.compared[file] = true
