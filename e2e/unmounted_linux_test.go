@@ -36,6 +36,12 @@ func TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource(t *testing.T) {
 		"container-within":    {"disk mnt; mkdir -p top/blocks; echo >top/a; mount --bind mnt/node/blocks top/blocks; m top; umount top/blocks mnt; mount --bind mnt/node top/blocks; m top", usage},
 		"container-two":       {"disk mnt; mkdir a b o; disk o; mv o/node/blocks o/node/x; rm o/node/head; mount --bind o/node a; mount --bind mnt/node b; m a b; umount b mnt; mount --bind mnt/node b; m a b", usage},
 		"same-path":           {"mkdir a; disk a; rm a/node/blocks/1; sleep 2; disk mnt; give mnt/node; give a/node", usage},
+		"sandbox":             {"disk mnt; m mnt/node; umount mnt; mount --bind mnt/node mnt/node; m mnt/node", usage},
+		"bound-above":         {"mount --bind disk mnt; m mnt/node; umount mnt; m mnt/node", usage},
+		"sandbox-then-shell":  {"mount --bind disk disk; m disk/node; umount disk; rm disk/node/blocks/1; m disk/node", done},
+		"shell-then-sandbox":  {"disk mnt; m mnt/node; rm mnt/node/blocks/1; mount --bind mnt/node mnt/node; m mnt/node", done},
+		"named-copies":        {"cp -a disk/node 31Jan; rm disk/node/blocks/1; give 31Jan; cp -a disk/node 01Feb; give 01Feb", done},
+		"named-disks":         {"mkdir mon tue; disk mon; disk tue; rm tue/node/blocks/1; m mon/node; m tue/node", done},
 		"drained":             {"disk mnt; m mnt/node; rm mnt/node/blocks/1; m mnt/node", done},
 		"drained-container":   {"disk mnt; give mnt/node; rm mnt/node/blocks/1; give mnt/node", done},
 		"moved":               {"disk mnt; m mnt/node; cp -a mnt/node moved; mv moved/blocks/1 moved/blocks/2; m moved", done},
@@ -51,12 +57,18 @@ func TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource(t *testing.T) {
 			t.Errorf("%s: blocks/1 is kept: %v, and the mirror ended with %v: %s", label, isKept, cmd.ProcessState, out)
 		}
 	}
-	// The folders of two file systems have one path within them, and neither has an empty folder.
-	cmd := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-ec", prelude+"mkdir a; disk a; rm -r a/node/blocks; disk mnt; give mnt/node; give a/node", holdfast)
-	cmd.Dir, cmd.Env = fileTree{"disk/node/blocks/1": "1", "disk/node/head": "2", "mnt/node/LOG": "2"}.write(t), append(os.Environ(), "CONFIG="+d.Config, "LABEL=twin")
-	var broken error
-	if out, err := cmd.CombinedOutput(); err == nil && len(d.named(done, "ls", "twin")) == 1 {
-		broken = errors.New("the mirror took another disk's folder for the source, and removed a file: " + string(out))
+	for label, c := range map[string]struct{ bug, script string }{
+		// The folders of two file systems have one depth within them, and neither has an empty folder.
+		"twin": {"B5151", "mkdir a; disk a; rm -r a/node/blocks; disk mnt; give mnt/node; give a/node"},
+		// The disk is seen from a shell, and is missing when a container is given its folder.
+		"shell-then-container": {"B5383", "disk mnt; m mnt/node; umount mnt; give mnt/node"},
+	} {
+		cmd := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-ec", prelude+c.script, holdfast)
+		cmd.Dir, cmd.Env = fileTree{"disk/node/blocks/1": "1", "disk/node/head": "2", "mnt/node/LOG": "2"}.write(t), append(os.Environ(), "CONFIG="+d.Config, "LABEL="+label)
+		var broken error
+		if out, err := cmd.CombinedOutput(); err == nil && len(d.named(done, "ls", label)) == 1 {
+			broken = errors.New("the mirror took another disk's folder for the source, and removed a file: " + string(out))
+		}
+		knownbug.Shows(t, c.bug, broken)
 	}
-	knownbug.Shows(t, "B5151", broken)
 }

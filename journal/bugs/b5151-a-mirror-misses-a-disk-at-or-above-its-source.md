@@ -1,4 +1,4 @@
-# B5151: `put --mirror` in a container can remove an unmounted disk's files from the name, if the source has the same path on the disk as beneath it
+# B5151: `put --mirror` in a container can remove an unmounted disk's files from the name, if the source lies as deep on the disk as beneath it
 
 Status: partly fixed. Effect: wrong answer.
 
@@ -14,28 +14,29 @@ The models that made and tested the fix of [B5025](b5025-a-mirror-removed-what-i
 A row's note said only how far above the source its disk was, so a missing disk could not be told from a source that had moved. And a mount point passed whatever was behind it, since each night's snapshot may be another file system.
 
 ## Fix
-The note has two more facts, each a hash of a path without its numbers, dates and UUIDs.
-- **The mount point above the source.** If a source still lies under that path, and it is not that mount, no row of it is removed.
-- **The mounted folder's path within its file system,** from `/proc/self/mountinfo`. A container that is given `/mnt/node` sees `/node` while a disk is at `/mnt`, and `/mnt/node` while none is. A row is removed only if that is the same.
+The note has two more facts.
+- **The mount point above the source,** as a hash of its path without numbers, dates and UUIDs. If a source still lies under that path, and it is not that mount, no row of it is removed.
+- **The mounted folder's depth within its file system,** from `/proc/self/mountinfo`. A container that is given `/mnt/node` sees `/node` while a disk is at `/mnt`, and `/mnt/node` while none is. A row is removed only if that is the same.
 
-Two disks can have one such path. So in a bind mount, a folder that is empty, and whose change time is before its row's date, keeps the row, as P582 says. A copy made by `cp -a` has a new change time, and passes.
+Two disks can have one such depth. So in a bind mount, a folder that is empty, and whose change time is before its row's date, keeps the row, as P582 says. A copy made by `cp -a` has a new change time, and passes.
 
 | fact | why not |
 |---|---|
 | Device number, or `f_fsid` | Differs for each snapshot of ZFS or Btrfs, and may after a reboot |
 | The source's inode | Differs for each copy or checkpoint, so all rows would be written again each night |
+| The mounted folder's path, even without its numbers | Differs for snapshots such as `31Jan` and `01Feb`: [B5384](b5384-mirrors-were-refused-with-no-disk-missing.md) |
 | Some file is unchanged | A node that starts without its disk makes the same first files |
 
 ## What it costs
 - Up to 20 more bytes in a row that is not on the root's disk. The next mirror writes those rows once more.
-- A mirror with a file to remove is refused if a bind mount's folder has another name than last time, other than in its numbers, as with `monday` and `tuesday`.
+- A mirror with a file to remove is refused if a bind mount's folder lies at another depth than last time.
 - It is refused too if a snapshot of a disk is bound, and a folder was drained between the last snapshot and its mirror, and not touched since.
 
 P582 keeps its words, but for the exception that B5025 gave: a folder that is known to be on its disk, and was drained.
 
 ## Tests
-`TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource` in `e2e`, with real mounts: six cases that must be refused, and five that must pass. Its last case is the expected failure.
+`TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource` in `e2e`, with real mounts: eight cases that must be refused, and nine that must pass. Its case `twin` is the expected failure.
 
 ## Known issue
-If `/data` of a disk is bound to `/data` of the host, and that is given to a container, the mirror sees the same path with and without the disk. Only an empty folder then stops it. A disk that is missing behind a network share is not seen either.
+If `/data` of a disk is bound to `/data` of the host, and that is given to a container, the mirror sees the same depth with and without the disk. So it does if the Btrfs subvolume `/@data` is mounted at `/mnt` of an ext4 root. Only an empty folder then stops it. A disk that is missing behind a network share is not seen either.
 Run `mountpoint` on the disk before the mirror, outside the container. Files that were removed are still in the version before.

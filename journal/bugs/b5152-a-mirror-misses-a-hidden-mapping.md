@@ -14,6 +14,7 @@ Every file is read again, unless its time is known to show any write. That takes
 
 ## What it costs
 A mirror reads all of its files twice on other file systems, such as ZFS, overlays and NFS, on other systems than Linux, and where it neither owns them nor has `CAP_LEASE`. It keeps about 80 bytes more for each such file. Otherwise it costs one more `open` for each file.
+The lease lasts for a moment, in which another program's `open` for writing waits, or with `O_NONBLOCK` fails with `EAGAIN`. A model that tested the fix saw 46 of 257,502 such opens fail in a tight loop during four mirrors, and no blocking one. Without the lease every file would be read twice.
 Only ext4 and tmpfs were tried.
 
 ## Tests

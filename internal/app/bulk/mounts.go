@@ -17,31 +17,31 @@ import (
 // A folder whose disk is not mounted looks like one whose files were deleted. So a mirror notes in each row where that file's disk
 // was mounted, and a later one removes the row only if the disk is still there. The note is in the name, so any machine can mirror.
 
-// mountNote is the key of that note in a row's Meta. The S3 front shows no key that begins so. Its value is LEVELS:FACT:ROOT.
+// mountNote is the key of that note in a row's Meta. The S3 front shows no key that begins so. Its value is LEVELS:FACT:DEPTH:TAG,
+// or only the first two if the file is on the root's disk, or an earlier build wrote the row.
 //
-//	the nearest mount point   LEVELS                  FACT
-//	lies within the source    folders above the file  the inode of its root
-//	is the source             likewise                how many of the mirror's sources were mount points with that ROOT
-//	lies above the source     0                       the [pathTag] of the mount point, or 0 if it is the system's root
+//	the nearest mount point  LEVELS                  FACT                                TAG
+//	lies within the source   folders above the file  the inode of its root               0
+//	is the source            likewise                how many sources were mount points  how many of those had this DEPTH
+//	lies above the source    0                       folders above the source, or 0      the [pathTag] of the disk's mount point
 //
-// ROOT is [mount.root]. None of these changes from one night's snapshot to the next, which would change every row.
+// None of these changes from one night's snapshot to the next, which would change every row.
 const mountNote = "http:holdfast-mount"
 
 // mount is what a mirror knows of a mount point.
 type mount struct {
 	fact uint64
-	// root is the [pathTag] of the mounted folder's path within its file system, or 0 if that is not known. A container is given its
-	// folder as a mount whether or not the disk is there, but that path is /node on a disk at /mnt, and /mnt/node without the disk.
-	root uint64
+	// depth is 1 if a file system's root is mounted, 2 if a folder in that is, and so on, or 0 if that is not known. A container is given its
+	// folder as a mount whether or not the disk is there, but that is /node on a disk at /mnt, and /mnt/node without the disk.
+	// The folder's name would not do, since each snapshot has another.
+	depth uint64
+	tag   uint64
 }
 
 var numbers = regexp.MustCompile(`[-a-f]*[0-9][-0-9a-f]*`)
 
 // pathTag is a hash of a path without the dates, serial numbers and UUIDs in it, by which snapshots differ.
 func pathTag(path string) uint64 {
-	if path == "" {
-		return 0
-	}
 	return uint64(crc32.ChecksumIEEE([]byte(numbers.ReplaceAllString(path, "0")))) + 1
 }
 
@@ -49,28 +49,33 @@ func pathTag(path string) uint64 {
 func (w *walked) noteFolder(folder, name string) {
 	inode, isMount, known := mountAt(folder)
 	if w.mountsUnknown = w.mountsUnknown || !known; isMount {
-		w.mounts[name] = mount{inode, pathTag(mountRoot(folder))}
+		w.mounts[name] = mount{fact: inode, depth: mountDepth(folder)}
 	}
 }
 
 // noteSources fills in what the notes say of a mirror's sources as a whole.
 func noteSources(sources []*walked) {
-	withRoot := map[uint64]uint64{}
+	mounted, withDepth := uint64(0), map[uint64]uint64{}
 	for _, w := range sources {
 		if m, isMount := w.mounts["."]; isMount {
-			withRoot[m.root]++
+			mounted++
+			withDepth[m.depth]++
 		}
 	}
 	for _, w := range sources {
 		if m, isMount := w.mounts["."]; isMount {
-			w.mounts["."] = mount{withRoot[m.root], m.root}
+			w.mounts["."] = mount{mounted, m.depth, withDepth[m.depth]}
 		}
 		w.above = map[uint64]string{}
-		for dir := filepath.FromSlash(w.resolved); filepath.Dir(dir) != dir; dir = filepath.Dir(dir) {
-			w.above[pathTag(dir)] = dir
-			if _, isMount, _ := mountAt(dir); isMount {
-				w.mountAbove = mount{pathTag(dir), pathTag(mountRoot(dir))}
-				break
+		for levels, dir := uint64(0), filepath.FromSlash(w.resolved); filepath.Dir(dir) != dir; levels, dir = levels+1, filepath.Dir(dir) {
+			_, isMount, _ := mountAt(dir)
+			if isMount && w.mountAbove.fact == 0 {
+				w.mountAbove.fact = levels
+			}
+			if w.mountAbove.tag == 0 {
+				if w.above[pathTag(dir)] = dir; isMount && !isBoundOntoItself(dir) {
+					w.mountAbove.depth, w.mountAbove.tag = mountDepth(dir), pathTag(dir)
+				}
 			}
 		}
 	}
@@ -81,15 +86,19 @@ func (w *walked) mountOf(name string) string {
 	for levels := 1; name != "."; levels++ {
 		name = path.Dir(name)
 		if m, isMount := w.mounts[name]; isMount {
-			return fmt.Sprintf("%d:%d:%d", levels, m.fact, m.root)
+			return m.note(levels)
 		}
 	}
 	if w.mountsUnknown {
 		return ""
-	} else if w.mountAbove.fact == 0 {
+	} else if w.mountAbove.tag == 0 {
 		return "0:0"
 	}
-	return fmt.Sprintf("0:%d:%d", w.mountAbove.fact, w.mountAbove.root)
+	return w.mountAbove.note(0)
+}
+
+func (m mount) note(levels int) string {
+	return fmt.Sprintf("%d:%d:%d:%d", levels, m.fact, m.depth, m.tag)
 }
 
 // withMount returns attributes with another note, or with none.
@@ -114,7 +123,7 @@ func errUnmounted(format string, args ...any) error {
 func (d *onDisk) checkMounted(name string, object client.Object) error {
 	var levels int
 	var then mount
-	fields, _ := fmt.Sscanf(object.Meta[mountNote], "%d:%d:%d", &levels, &then.fact, &then.root)
+	fields, _ := fmt.Sscanf(object.Meta[mountNote], "%d:%d:%d:%d", &levels, &then.fact, &then.depth, &then.tag)
 	isNoted := fields >= 2 && levels >= 0 && levels <= strings.Count(name, "/")+1
 	point := name
 	for i := 0; isNoted && i < levels; i++ {
@@ -124,12 +133,13 @@ func (d *onDisk) checkMounted(name string, object client.Object) error {
 		return errUnmounted("%.200q was on a disk that is no longer mounted at %s", object.Key, within(d.folders[0].path, point))
 	}
 	for _, w := range d.folders {
-		isKnown := isNoted && (levels > 0 || then.fact == 0 || then == w.mountAbove)
-		if at := w.above[then.fact]; isNoted && !isKnown && at != "" {
+		isSame := then.tag != 0 && then.tag == w.mountAbove.tag && then.depth == w.mountAbove.depth
+		isKnown := isNoted && (levels > 0 || then.fact == 0 || isSame || then.fact == w.mountAbove.fact)
+		if at := w.above[then.tag]; isNoted && levels == 0 && !isSame && at != "" {
 			return errUnmounted("%.200q was on a disk that is no longer mounted at %s", object.Key, at)
 		}
-		// The source may have moved to another disk. And two disks may have the folder that is mounted at one path.
-		empty, mayBeTwin := w.emptyAbove(name), then.root != 0 && then.root != pathTag("/")
+		// The source may have moved to another disk. And two disks may have the folder that is mounted at one depth.
+		empty, mayBeTwin := w.emptyAbove(name), then.depth > 1
 		if empty != "" && (!isKnown || mayBeTwin && isUnchangedSince(empty, object.Modified)) {
 			return errUnmounted("%s is empty, and is not known to be on the disk that had %.200q, so that may not be mounted", empty, object.Key)
 		}
@@ -140,7 +150,7 @@ func (d *onDisk) checkMounted(name string, object client.Object) error {
 // hasMount reports whether a folder of the source is still the mount point that a note says.
 func (w *walked) hasMount(point string, then mount) bool {
 	now, isMount := w.mounts[point]
-	if !isMount || then.root != 0 && now.root != then.root {
+	if !isMount || then.depth != 0 && now.depth != then.depth || now.tag < then.tag {
 		return false
 	}
 	return now.fact == then.fact || point == "." && now.fact > then.fact || point != "." && !w.empty[point]

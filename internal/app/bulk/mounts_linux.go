@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"strings"
 	"syscall"
 	"time"
@@ -24,11 +25,33 @@ func mountAt(folder string) (inode uint64, isMount, known bool) {
 	return own.Ino, isMount, isMount || own.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT != 0
 }
 
-// mountRoot returns the path, within its file system, of the folder that is mounted at or above another. It is "" if /proc does not say.
-func mountRoot(folder string) string {
+// mountDepth returns [mount.depth] of the mount at or above a folder.
+func mountDepth(folder string) uint64 {
+	root, _ := mountPaths(folder)
+	if root == "/" {
+		return 1
+	} else if root == "" {
+		return 0
+	}
+	return uint64(strings.Count(root, "/")) + 1
+}
+
+// isBoundOntoItself reports whether a mount point shows just what is beneath it, as those of a service's sandbox do. It is then no disk.
+func isBoundOntoItself(folder string) bool {
+	var own, parent unix.Stat_t
+	if unix.Stat(folder, &own) != nil || unix.Stat(path.Dir(folder), &parent) != nil || own.Dev != parent.Dev {
+		return false
+	}
+	root, point := mountPaths(folder)
+	parentRoot, parentPoint := mountPaths(path.Dir(folder))
+	return root != "" && parentRoot != "" && root == path.Join(parentRoot, strings.TrimPrefix(point, parentPoint))
+}
+
+// mountPaths returns which folder of its file system is mounted at or above another, and where. Both are "" if /proc does not say.
+func mountPaths(folder string) (root, point string) {
 	f, err := os.OpenFile(folder, unix.O_PATH, 0)
 	if err != nil {
-		return ""
+		return "", ""
 	}
 	defer f.Close()
 	info, _ := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", f.Fd()))
@@ -36,11 +59,11 @@ func mountRoot(folder string) string {
 	id, _, _ = strings.Cut(id, "\n")
 	table, _ := os.ReadFile("/proc/self/mountinfo")
 	for line := range strings.Lines(string(table)) {
-		if fields := strings.Fields(line); len(fields) > 3 && fields[0] == id {
-			return fields[3]
+		if fields := strings.Fields(line); len(fields) > 4 && fields[0] == id {
+			return fields[3], fields[4]
 		}
 	}
-	return ""
+	return "", ""
 }
 
 // isUnchangedSince goes by the time that a copy cannot keep, so it is false of a folder that has been copied since.

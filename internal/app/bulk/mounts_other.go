@@ -19,7 +19,9 @@ func mountAt(folder string) (inode uint64, isMount, known bool) {
 	return 0, os.SameFile(own, point), err == nil
 }
 
-func mountRoot(string) string { return "" }
+func mountDepth(string) uint64 { return 0 }
+
+func isBoundOntoItself(string) bool { return false }
 
 // isUnchangedSince cannot tell here, so a row that a mirror on Linux has noted is kept.
 func isUnchangedSince(string, time.Time) bool { return true }

@@ -35,7 +35,7 @@ type walked struct {
 	empty         map[string]bool  // those that gave no entry
 	mounts        map[string]mount // see [walked.noteFolder]
 	mountsUnknown bool
-	mountAbove    mount             // the nearest at or above the source, unless that is the system's root
+	mountAbove    mount             // the nearest disk at or above the source, unless that is the system's root
 	above         map[uint64]string // the folders from the source up to that one, by their [pathTag]
 	states        map[string]uint64 // see [walked.noteFile]
 }
