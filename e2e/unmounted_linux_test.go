@@ -57,18 +57,16 @@ func TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource(t *testing.T) {
 			t.Errorf("%s: blocks/1 is kept: %v, and the mirror ended with %v: %s", label, isKept, cmd.ProcessState, out)
 		}
 	}
-	for label, c := range map[string]struct{ bug, script string }{
-		// The folders of two file systems have one depth within them, and neither has an empty folder.
-		"twin": {"B5151", "mkdir a; disk a; rm -r a/node/blocks; disk mnt; give mnt/node; give a/node"},
-		// The disk is seen from a shell, and is missing when a container is given its folder.
-		"shell-then-container": {"B5383", "disk mnt; m mnt/node; umount mnt; give mnt/node"},
-	} {
-		cmd := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-ec", prelude+c.script, holdfast)
+	removes := func(label, script string) error {
+		cmd := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-ec", prelude+script, holdfast)
 		cmd.Dir, cmd.Env = fileTree{"disk/node/blocks/1": "1", "disk/node/head": "2", "mnt/node/LOG": "2"}.write(t), append(os.Environ(), "CONFIG="+d.Config, "LABEL="+label)
-		var broken error
 		if out, err := cmd.CombinedOutput(); err == nil && len(d.named(done, "ls", label)) == 1 {
-			broken = errors.New("the mirror took another disk's folder for the source, and removed a file: " + string(out))
+			return errors.New("the mirror took another disk's folder for the source, and removed a file: " + string(out))
 		}
-		knownbug.Shows(t, c.bug, broken)
+		return nil
 	}
+	// The folders of two file systems have one depth within them, and neither has an empty folder.
+	knownbug.Shows(t, "B5151", removes("twin", "mkdir a; disk a; rm -r a/node/blocks; disk mnt; give mnt/node; give a/node"))
+	// The disk is seen from a shell, and is missing when a container is given its folder.
+	knownbug.Shows(t, "B5383", removes("shell-then-container", "disk mnt; m mnt/node; umount mnt; give mnt/node"))
 }
