@@ -35,7 +35,8 @@ func (s *Service) dueChallenges(h members.OwnHost, a *hostAudit, full bool) (due
 	}
 	s.held = s.Catalog.GroupsInto(s.held, h.Record.Num)
 	w, record := h.Monitor, h.Record
-	link := judge.Link{Up: h.Status.Up, Slots: s.slotsIn, Storm: s.load.InStorm() || s.load.Behind(s.load.Lag()), KeeperFull: full}
+	behind := s.load.Behind(s.load.Lag())
+	link := judge.Link{Up: h.Status.Up, Slots: s.slotsIn, Storm: s.load.InStorm() || behind, KeeperFull: full, KeeperBehind: behind}
 	last := s.goesLast(h, a)
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		history.SetLink(link)

@@ -69,3 +69,24 @@ func TestTheTurnsThatAFrozenHostHasMissedAreNotTheKeepersLag(t *testing.T) {
 		}
 	}
 }
+
+// The window bounds the wait in a keeper's queue, so that wait alone never shows that it is far behind.
+func TestTheTurnsThatAKeeperMissesWhileBehindAreItsLag(t *testing.T) {
+	s, held := newStory(), shelves(1600)
+	s.challenge(grace, held, pass)
+	s.host.SetLink(Link{Storm: true, KeeperBehind: true})
+	var queue []group.ID
+	var most time.Duration
+	for end := s.now().Real + period; s.now().Real < end; s.play(beat, calm, nil) {
+		for _, id := range s.host.Due(s.now(), held) {
+			queue, most = append(queue, id), max(most, s.now().Real-s.host.DueSince(id))
+		}
+		if len(queue) > 0 { // One in a beat, of the seven that fall due.
+			s.host.Close(s.now(), queue[0], Passed)
+			queue = queue[1:]
+		}
+	}
+	if most < grace {
+		t.Errorf("the keeper seemed only %v behind", most)
+	}
+}

@@ -21,6 +21,8 @@ type Link struct {
 	Storm bool               // repairs, or the keeper's own queue, may be making any host late
 	// KeeperFull means that the keeper has no room just now for challenges that can wait for their turn.
 	KeeperFull bool
+	// KeeperBehind means that challenges wait in the keeper's own queue for longer than they may.
+	KeeperBehind bool
 }
 
 // backlog estimates how long a host's link needs for the answers that it owes. Answers share the link, so each

@@ -147,7 +147,8 @@ func (h *Host) Due(now Time, held []group.ID) (ids []group.ID) {
 		// The host is only late, which must not slow its challenges. They go a little faster than their turns come.
 		pace = 1 + int(float64(len(held))*float64(h.deadline.Beat())/float64(h.period)*3/2)
 	}
-	if h.Silent(now) || oldest > h.deadline.Move() { // Were that wait in the keeper's queue, it would be behind by that alone.
+	// If the keeper is behind, that wait may be in its queue. Its lag must then grow with the missed turns, or it would never give up its work.
+	if h.Silent(now) || oldest > h.deadline.Move() && !h.link.KeeperBehind {
 		h.heldUp = now.Real
 	}
 	opened := h.admit(now, slices.Concat(due, owed, bare), room, pace)
