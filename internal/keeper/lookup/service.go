@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/recent"
 )
 
 // Service is safe for concurrent use.
@@ -30,6 +31,7 @@ type Service struct {
 	// proving bounds the challenges that strangers can bring about with stat. It goes by the
 	// host's number, so that a host that stalls holds up few others.
 	proving [256]*semaphore.Weighted
+	stalled recent.Times[group.HostNum] // when each host last let one of those run out of time
 }
 
 // Deps are the services that this one calls.

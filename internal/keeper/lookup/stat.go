@@ -214,12 +214,15 @@ func (s *Service) proveUntimed(ctx context.Context, v *view.View, c copyOf, stat
 		i := untimed[n]
 		holder := v.Host(c.record.Seats[i].Host)
 		room := s.proving[int(holder.Num)%len(s.proving)]
-		if room.Acquire(ctx, 1) != nil {
+		// A bulk stat asks for one file after another, and must not wait for the same host each time.
+		if time.Since(s.stalled.Get(holder.Num)) < s.Deadline.CallTimeout() || room.Acquire(ctx, 1) != nil {
 			return
 		}
 		defer room.Release(1)
-		if s.passes(ctx, holder.Record.Peer, c, i) {
+		if asked := time.Now(); s.passes(ctx, holder.Record.Peer, c, i) {
 			states[i], proved[i] = view.Held, time.Now().Truncate(time.Millisecond).UTC()
+		} else if time.Since(asked) > s.Deadline.QuickCallTimeout()/2 {
+			s.stalled.Set(holder.Num)
 		}
 	})
 }
