@@ -101,19 +101,29 @@ func newCallBudget(cfg *Config) callBudget {
 // ForHeartbeat returns the context in which to ping one of this keeper's hosts. Each host that has
 // frozen may have dozens of challenges open, and those must neither delay nor end the pings of others.
 func (n *Node) ForHeartbeat(ctx context.Context, host catalog.Host) context.Context {
-	if n.Catalog.ShelfCount(host.Num) == 0 {
-		return ctx
-	}
-	return rpc.WithBudget(ctx, n.budget.pings, rpc.Spare)
+	return n.ifSeated(ctx, host, n.budget.pings, rpc.Spare)
 }
 
 // ForPoll returns the context in which to ask a host how its rebuild is going. A storm has thousands of
 // such calls open, and no proof, order or store may wait behind them.
 func (n *Node) ForPoll(ctx context.Context, host catalog.Host) context.Context {
+	return n.ifSeated(ctx, host, n.budget.polls, rpc.Polled)
+}
+
+// ForProbe returns the context in which to ping a host that another keeper finds silent. A wait
+// among the calls that pile up at silent hosts would pass for a miss.
+func (n *Node) ForProbe(ctx context.Context, to rpc.Peer) context.Context {
+	if host, ok := n.Catalog.HostByID(to.ID); ok && host.Peer == to {
+		return n.ifSeated(ctx, host, n.budget.holders, rpc.Spare)
+	}
+	return ctx
+}
+
+func (n *Node) ifSeated(ctx context.Context, host catalog.Host, budget *rpc.Budget, claim rpc.Claim) context.Context {
 	if n.Catalog.ShelfCount(host.Num) == 0 {
 		return ctx
 	}
-	return rpc.WithBudget(ctx, n.budget.polls, rpc.Polled)
+	return rpc.WithBudget(ctx, budget, claim)
 }
 
 // BeginReadProbe waits for room for a read probe, and then end must be called. The probe's calls need no [Node.PayerOf]:
@@ -146,7 +156,7 @@ func (n *Node) PayerOf(to rpc.Peer) rpc.Payer {
 		return rpc.Payer{}
 	}
 	if h, ok := n.Catalog.HostByID(to.ID); ok && h.Peer == to && n.Catalog.ShelfCount(h.Num) > 0 {
-		if host := v.Host(h.Num); host.Status.Standing == api.Silent && !host.Status.OnlySlow {
+		if host := v.Host(h.Num); host.Status.Standing == api.Silent && !host.Status.OnlySlow && !host.Status.Reached {
 			return rpc.Payer{Budget: n.budget.silent, Name: string(to.ID[:])}
 		} else if host.Keeper == n.ID() {
 			return rpc.Payer{Budget: n.budget.own, Name: string(to.ID[:]), Claim: rpc.Regular}

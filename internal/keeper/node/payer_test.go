@@ -48,5 +48,9 @@ func TestCallsToASilentHostTakeNoRoomFromOthers(t *testing.T) {
 		if s.Recount(); s.Base.PayerOf(s.Host.Peer).Budget != own {
 			t.Error("a host that only answers late must wait among the frozen ones")
 		}
+		s.Members.MonitorOf(s.Host.Num).Publish(func(p *view.Status) { p.OnlySlow, p.Reached = false, true })
+		if s.Recount(); s.Base.PayerOf(s.Host.Peer).Budget != own {
+			t.Error("a host that probers reach must wait among the frozen ones")
+		}
 	})
 }

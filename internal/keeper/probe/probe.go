@@ -91,7 +91,7 @@ func Hosts(v *view.View, count int, except group.HostNum) []rpc.Peer {
 func ping(ctx context.Context, n *node.Node, req api.PingProbeRequest) []bool {
 	reached := make([]bool, len(req.Hosts))
 	task.Each(len(reached), func(i int) {
-		_, err := node.Ask(ctx, n, min(req.Within, n.Deadline.Grace()), api.Ping, req.Hosts[i], api.PaddedPing())
+		_, err := node.Ask(n.ForProbe(ctx, req.Hosts[i]), n, min(req.Within, n.Deadline.Grace()), api.Ping, req.Hosts[i], api.PaddedPing())
 		reached[i] = err == nil
 	})
 	return reached
