@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
@@ -50,8 +51,8 @@ type processes struct {
 	adminKey  *identity.Self
 	all       []*node
 
-	counters    map[record.Meter]netns.Counter // in a storm
-	statsAtOnce int
+	counters map[record.Meter]netns.Counter // in a storm
+	asker    *client.Client                 // likewise
 }
 
 func (p *processes) start(ctx context.Context, o swarm.Options) (err error) {

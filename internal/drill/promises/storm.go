@@ -45,7 +45,7 @@ const (
 const fillAtOnce = 16
 
 // A stormbed is a [testbed] whose links can be capped and metered. One of processes
-// does all this by the product's commands and gateway, so that any version can be timed.
+// can do all this by the product's commands and gateway, so that any version can be timed.
 type stormbed interface {
 	testbed
 	// capLinks gives a filled swarm the storm's links. It returns an endpoint with no cap,

@@ -10,11 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/drill/load"
@@ -47,17 +47,16 @@ func (p Storm) Run(ctx context.Context, network *netns.Network, log *log.Logger)
 		told = 0
 	}
 	log.Printf("starting again on links of %v", p.Link)
-	bed := &processes{network: network, statsAtOnce: 1}
-	if p.roundTrip() > 0 && p.Keepers > 1 {
-		// The command asks about one file at a time, and each answer then takes a round trip
-		// between keepers. One poll would last a deadline, and count towards the heal time.
-		bed.statsAtOnce = 16
-	}
+	bed := &processes{network: network}
 	options := p.swarm(told)
 	options.HostSpace = p.Space
 	if err := bed.start(ctx, options); err != nil {
 		return nil, err
 	}
+	if bed.asker, err = client.Open(bed.config()); err != nil {
+		return nil, errors.Join(err, bed.swarm.Close())
+	}
+	defer bed.asker.Close()
 	figures, stored, err := p.play(ctx, bed, m.Files, p.Dir, log)
 	m.Files = append(m.Files, stored...)
 	return figures, errors.Join(err, bed.swarm.Close(), m.save(p.Dir))
@@ -207,15 +206,14 @@ func (b *processes) sample(ctx context.Context, p Storm, hosts []*node, out *rec
 	return sampling.Wait()
 }
 
+// stat asks only the keepers. The command also calls every host of each file, and hosts charge those calls to their links.
+// So it is used only where the keepers answer nothing, as those of another protocol do.
 func (b *processes) stat(ctx context.Context, cids []string) ([]api.FileReport, error) {
-	shares := slices.Collect(slices.Chunk(cids, 1+len(cids)/b.statsAtOnce))
-	reports, errs := make([][]api.FileReport, len(shares)), make([]error, len(shares))
-	var asking sync.WaitGroup
-	for i, share := range shares {
-		asking.Go(func() { reports[i], errs[i] = swarm.StatAs[api.FileReport](ctx, b.swarm, share) })
+	reports, err := statEach(ctx, cids, b.asker.QuickStat)
+	if err != nil && !slices.ContainsFunc(reports, func(r api.FileReport) bool { return r.N > 0 }) {
+		return swarm.StatAs[api.FileReport](ctx, b.swarm, cids)
 	}
-	asking.Wait()
-	return slices.Concat(reports...), errors.Join(errs...)
+	return reports, err
 }
 
 func (b *processes) status(ctx context.Context) (api.SwarmReport, error) {

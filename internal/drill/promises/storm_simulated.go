@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,10 +13,8 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
-	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 	"github.com/ferrowood/holdfast/internal/sim"
 )
@@ -140,14 +137,7 @@ func (b *simulatedStorm) meters([]*node) (map[record.Meter]int64, error) {
 }
 
 func (b *simulatedStorm) stat(ctx context.Context, cids []string) ([]api.FileReport, error) {
-	const atOnce = 16
-	reports, errs := make([]api.FileReport, len(cids)), make([]error, len(cids))
-	load.Each(ctx, cids, atOnce, func(ctx context.Context, i int, text string) error {
-		cid, _ := slot.ParseContentID(text) // A file has been acknowledged under it.
-		reports[i], errs[i] = b.asker.Stat(ctx, cid)
-		return nil
-	})
-	return reports, cmp.Or(append(errs, ctx.Err())...)
+	return statEach(ctx, cids, b.asker.Stat)
 }
 
 func (b *simulatedStorm) status(ctx context.Context) (api.SwarmReport, error) {

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/verdict"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // pollEvery is by how much a heal time may be overstated, beside the poll itself. It is longer while hundreds of
@@ -119,6 +121,18 @@ func (s *storm) ask(ctx context.Context, cids []string) (news []string, _ error)
 		}
 	}
 	return news, err
+}
+
+// statEach asks about several files at once, since a poll's own time counts towards the heal time.
+func statEach(ctx context.Context, cids []string, stat func(context.Context, slot.ContentID) (api.FileReport, error)) ([]api.FileReport, error) {
+	const atOnce = 16
+	reports, errs := make([]api.FileReport, len(cids)), make([]error, len(cids))
+	load.Each(ctx, cids, atOnce, func(ctx context.Context, i int, text string) error {
+		cid, _ := slot.ParseContentID(text) // A file has been acknowledged under it.
+		reports[i], errs[i] = stat(ctx, cid)
+		return nil
+	})
+	return reports, cmp.Or(append(errs, ctx.Err())...)
 }
 
 // awaitHealing returns once all victims have left and no slot is lost, or it is time
