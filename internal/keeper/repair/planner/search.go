@@ -200,7 +200,7 @@ func (s *search) preferred(h placement.Host) bool {
 // then a standby, then a preferred host, then any that fits, then one that may have some of the shelf, then one that must first
 // hand a stray over, and loosens the placement limits until it finds one. If the best kind of host exists but
 // is busy, a first move waits, so that load alone does not worsen a group's placement. An extra move takes a
-// worse kind of host, in any region.
+// host in any region, and a worse kind too, unless the seat is only waiting its turn in a storm.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	need, limits := s.need, s.LimitsOf(s.rec.Code)
 	fits := func(h placement.Host) bool {
@@ -209,17 +209,27 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	best := func(h placement.Host) bool { return fits(h) && s.preferred(h) }
 	n, short := s.rec.Code.N, s.shortOfRoom(tried)
 	resumable := s.host(s.begun).answering() && s.mayComplete(s.host(s.begun))
+	// That a host is busy must be more than its own word. In a swarm too young to limit newcomers, any host counts.
+	working := func(h placement.Host) bool {
+		b := s.rebuilders[h.Num]
+		return best(h) && (!h.Newcomer || s.LimitsOf(s.rec.Code).Newcomers >= n) && b.moves > 0 && b.failures == 0
+	}
+	// Nearly every seat outwaits a step in a storm's queue. An extra move on a slow host would start its clock
+	// and not finish, and n-k hosts would then rebuild the shelf together, just as the storm's last shelves need the links.
+	queued := s.extra && s.storm && !s.asked
 	for range n + 1 {
 		if resumable && limits.Admits(s.seated, s.host(s.begun).Host) {
 			return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false
 		} else if mv, wait := s.standby(limits); mv != nil || wait {
 			return mv, wait
 		}
-		for _, kind := range []func(placement.Host) bool{best, fits} {
+		for i, kind := range []func(placement.Host) bool{best, fits} {
 			if h, ok := s.drawIdle(limits, kind); ok {
 				return &Move{Need: need, To: h.Num, Limits: limits}, false
 			} else if !s.extra && s.exists(limits, kind) {
 				return nil, true
+			} else if i == 0 && queued && s.exists(limits, working) {
+				break
 			}
 		}
 		for _, h := range short {
@@ -235,11 +245,6 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 			continue
 		}
 		// Free keys are always idle. So the limits on machines and newcomers hold while an older host has room.
-		// That it is busy must be more than its own word. In a swarm too young to limit newcomers, any host counts.
-		working := func(h placement.Host) bool {
-			b := s.rebuilders[h.Num]
-			return best(h) && (!h.Newcomer || s.LimitsOf(s.rec.Code).Newcomers >= n) && b.moves > 0 && b.failures == 0
-		}
 		if s.extra && !tried && s.exists(limits, working) {
 			return nil, true
 		}
