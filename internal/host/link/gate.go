@@ -18,7 +18,7 @@ const (
 	// they go: on a full one, by busySpacing of the time that a reply takes.
 	busySpacing = 0.8
 	// fewReplies may be under way whatever the room, or quick helpers would leave the link idle between their replies.
-	fewReplies = 7
+	fewReplies = 9
 	// gateMemory is short, or requests would come in waves.
 	gateMemory = 500 * time.Millisecond
 )
