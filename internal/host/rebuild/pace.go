@@ -23,6 +23,9 @@ const (
 	// A host asks for a second rebuild once the first has secondWithin moves of its link left, less up to secondSpread at
 	// random. In a storm all hosts begin together on shelves of like size, and would else fill and idle their links in step.
 	secondWithin, secondSpread = 2, 1.4
+	// A host also asks for more once all that it has left is under lastPart of one shelf. That comes from the busiest
+	// helpers, and cannot fill the link. It matters only where a shelf is large for the link: journal/what-the-storm-had-lost.md.
+	lastPart = 0.45
 	// rateDecay is what the fastest rate is multiplied by at each measurement.
 	rateDecay = 0.99
 
@@ -67,7 +70,7 @@ func (p *pace) room(l load) int {
 // queue, and leave more unfinished at the end.
 func (p *pace) spare(l load, deadline settings.Deadline) int {
 	rate := cmp.Or(float64(l.down), p.fastest)
-	left := rate*deadline.RebuildQueue().Seconds() - float64(l.backlog)
+	left := max(rate*deadline.RebuildQueue().Seconds(), lastPart*float64(p.lastBytes)) - float64(l.backlog)
 	// One rebuild alone goes at the pace of its slowest helper, and leaves the link idle for a sixth of the time.
 	wantsSecond := l.running == 1 && float64(l.backlog) < rate*(secondWithin-p.chance*secondSpread)*deadline.Move().Seconds()
 	switch {

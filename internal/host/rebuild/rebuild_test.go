@@ -270,6 +270,7 @@ func TestASlowHostAsksForLess(t *testing.T) {
 		{"two of them half done", shelf, load{down: usual, running: 2, backlog: shelf}, 0},
 		{"two nearly done", shelf, load{down: usual, running: 2, backlog: shelf / 2}, 1},
 		{"that, on a fifth of the link", shelf, load{down: usual / 5, running: 2, backlog: shelf / 2}, 0},
+		{"two that wait for their last helpers there", shelf, load{down: usual / 5, running: 2, backlog: shelf / 3}, 1},
 		{"no keeper collects", 0, load{uncollected: maxUncollected}, 0},
 	} {
 		if got := (&pace{lastBytes: c.last}).spare(c.load, settings.DefaultDeadline); got != c.want {
