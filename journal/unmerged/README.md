@@ -9,3 +9,4 @@ So did those at B840, B1705 and B2286, of which all but the first are plain diff
 That at B1984 awaits a run on Windows.
 `surplus-slots-in-the-model.patch` is a plain diff, and only for [a comparison](../outages-in-the-model.md#standbys-or-surplus-slots).
 `forged-sums.patch` is a plain diff too, with [trials on real processes](../trying-to-forge-a-sum.md) that are too long for CI.
+`storm-trials.patch` is a plain diff against f8d5595a, with the switches of [trials on the storm](../what-the-storm-had-lost.md#what-each-change-gained).
