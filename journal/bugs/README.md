@@ -608,7 +608,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2199](b2199-a-piped-put-stored-an-empty-file.md) | with one host down, a piped `put --name` emptied its key and exited 0 | fixed |
 | [B2200](b2200-unchanged-files-held-up-new-ones.md) | unchanged files kept `put --name` from reaching its new ones | fixed |
 | [B2220](b2220-a-keepers-refusal-was-blamed-on-the-connection.md) | a command blamed the connection though a keeper had answered | fixed |
-| [B2221](b2221-a-network-that-was-filled-when-young.md) | a network with very unequal links, filled when young, can heal late once its hosts have been replaced | **open** |
+| [B2221](b2221-a-network-that-was-filled-when-young.md) | a network of a thousand hosts or so, filled when young, can heal late once its hosts have been replaced | **open** |
 | [B2250](b2250-the-judge-wanted-keepers-to-stop-trying-liars.md) | the judge wanted keepers to stop trying, where only liars were left to try | fixed |
 | [B2251](b2251-a-wrong-clock-erased-the-months-traffic.md) | a wrong clock gave a wrong count of a host's traffic | fixed |
 | [B2252](b2252-a-store-never-waited-for-a-slow-host-that-it-needed.md) | a store began again and again, for a slow host that it could not do without | fixed |
@@ -803,22 +803,22 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5100](b5100-stores-took-the-reserve-in-an-outage.md) | stores took the room for repairs while only n hosts were heard | fixed |
 | [B5101](b5101-a-host-that-joined-stopped-all-stores.md) | one host that joined n half-full hosts stopped all their stores | fixed |
 | [B5120](b5120-a-move-onto-itself-deleted-the-object.md) | `aws s3 mv` onto the same folder deleted all of it | fixed |
-| [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) | `rclone move --size-only` into a bucket with no term can leave only a temporary copy | **partly fixed** |
+| [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) | `rclone move` with `--checksum` or `--size-only` into a bucket with no term can leave only a temporary copy | **open** |
 | [B5122](b5122-one-listing-took-a-front-past-its-memory.md) | one listing of large objects took a front past its memory | fixed |
 | [B5123](b5123-a-put-with-no-length-emptied-the-key.md) | a PUT with no length emptied the key | fixed |
 | [B5124](b5124-ended-files-raised-the-alert-for-unreadable-ones.md) | after a lost catalog, files that had ended raised the alert for unreadable ones | fixed |
-| [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move --size-only` deletes the last copy of an object that the network has lost | **partly fixed** |
+| [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move` with `--checksum` or `--size-only` deletes the last copy of an object that the network has lost | **open** |
 | [B5126](b5126-an-ended-object-came-back-with-a-later-copy.md) | an ended object came back when its bytes were stored under another key | fixed |
 | [B5127](b5127-an-empty-object-never-ends.md) | an empty object in a bucket with a term never ends | **open** |
 | [B5128](b5128-an-earlier-copy-ended-a-live-object-after-a-restore.md) | after a restore, an earlier copy's end made a live object absent | fixed |
 | [B5129](b5129-waiting-temporary-puts-took-every-turn.md) | temporary PUTs that waited for room took every turn of a front | fixed |
 | [B5130](b5130-an-ended-object-flickered.md) | after a keeper's restart, an ended object went from 404 to 200 and back | fixed |
 | [B5150](b5150-a-restore-into-a-folder-with-no-record.md) | `get --name` can mix two states, with exit 0, if an old version's files were moved into a restored folder, or have changed since | **partly fixed** |
-| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` in a container can remove an unmounted disk's files from the name, if the source has the same path on the disk as beneath it | **partly fixed** |
+| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` in a container can remove an unmounted disk's files from the name, if the source lies as deep on the disk as beneath it | **partly fixed** |
 | [B5152](b5152-a-mirror-misses-a-hidden-mapping.md) | `put --mirror` missed writes through `mmap` by another user or container, and could store a state that never existed | fixed |
 | [B5153](b5153-a-key-leaves-if-a-complete-omits-a-part.md) | a private key can be published through S3, if a large upload has a part in the middle of the key and is completed without it | **partly fixed** |
 | [B5154](b5154-a-permanent-put-names-an-end.md) | the answer to an S3 PUT could give an expiry date for an object that stays for good | fixed |
-| [B5155](b5155-a-dry-run-does-not-ask-for-room.md) | `put --dry-run` said "would store" of a file that the quota or the allowance would refuse | fixed |
+| [B5155](b5155-a-dry-run-does-not-ask-for-room.md) | `put --dry-run` says "would store" of a file that the quota or the allowance will refuse | **open** |
 | [B5160](b5160-revoking-a-successor-signed-no-checkpoint.md) | `operator revoke` of a successor's key signed no checkpoint, and exited 0 | fixed |
 | [B5161](b5161-a-host-that-was-off-never-found-new-keepers.md) | a host that was off while its keepers were replaced never joined again | fixed |
 | [B5162](b5162-a-late-keeper-lost-the-recovered-catalog-again.md) | a keeper that was restored after the others lost the recovered catalog again | fixed |
@@ -835,4 +835,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5202](b5202-refused-shelves-took-all-of-a-hosts-turns.md) | shelves that a host refused for want of room took all of its turns, and files that would have fitted were lost | fixed |
 | [B5203](b5203-put-stored-the-clients-marks.md) | `put` took the client's own `.marks` file for data, and failed a mirror of the config's folder | fixed |
 | [B5204](b5204-a-dead-host-outlasts-a-lone-members-restarts.md) | while the only voting keeper restarts several times a minute, a dead host is not given up, so its slots are repaired late | **partly fixed** |
-| [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md) | rclone before 1.63 destroyed the last good copy of a lost object when it copied from the bucket | fixed |
+| [B5320](b5320-unequal-hosts-outlasted-the-forecast.md) | among unequal hosts, keepers admitted more than would heal in time | fixed |
+| [B5340](b5340-a-storms-polls-load-the-hosts.md) | `drill storm` loads the hosts with its own polls, and counts their lag as heal time | fixed |
+| [B5341](b5341-queued-seats-go-to-slow-hosts.md) | a storm's queued seats go to slow hosts, and are later rebuilt many times over | fixed |
+| [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md) | rclone before 1.63, or with `--inplace`, can destroy the last good copy of a lost object when it copies from the bucket | **open** |
+| [B5361](b5361-rclone-takes-an-object-for-an-empty-folder.md) | `rclone sync` from a key that is both an object and a folder can delete local files, if its HEAD fails | **partly fixed** |
+| [B5380](b5380-a-restore-advised-deleting-a-last-copy.md) | `get --name` told the owner to delete the only copy of a file | fixed |
+| [B5381](b5381-a-restore-waited-for-a-keeper.md) | with no keeper, one file of the user's made `get --name NAME@N` take minutes, or fail | fixed |
+| [B5382](b5382-a-dry-run-refused-what-fits.md) | `put --dry-run` refused runs that fit easily | fixed |
+| [B5383](b5383-a-mirror-in-a-sandbox-misses-a-disk.md) | `put --mirror` can remove an unmounted disk's files from the name, if it runs in a container and the last mirror did not, or the reverse | **partly fixed** |
+| [B5384](b5384-mirrors-were-refused-with-no-disk-missing.md) | mirrors were refused until an `rm`, with no disk missing | fixed |
+| [B5385](b5385-an-empty-file-was-never-left-over.md) | a restore into a folder with no record mixed two states if the left-over file was empty | fixed |
