@@ -37,13 +37,16 @@ func why(a api.Account) string {
 	return "it answers the keepers in time"
 }
 
+// orLevelled ends each cause under which a host may note a seat that it lost only to levelling, since keepers do not say why.
+const orLevelled = ", or else an emptier host took them back, which is no fault of this one"
+
 var causes = map[host.Cause]string{
 	host.AskedToLeave: "you asked to leave",
 	host.OverSpace:    "it held more than --space",
 	host.Damage:       "the disk had damaged them",
-	host.Misconduct:   "it gave wrong bytes, or failed its readers",
-	host.Absence:      "it was off, asleep or out of reach for too long",
-	host.OtherCause:   "it answered late, another host rebuilt them sooner, or their files needed a wider spread",
+	host.Misconduct:   "it gave wrong bytes, or failed its readers" + orLevelled,
+	host.Absence:      "it was off, asleep or out of reach for too long" + orLevelled,
+	host.OtherCause:   "it answered late, another host rebuilt them sooner, or their files needed a wider spread" + orLevelled,
 }
 
 // warnings returns what the owner should act on.
@@ -163,7 +166,7 @@ func (r Report) holdings() string {
 		text += fmt.Sprintf(", %d of them still being rebuilt", r.Running.Building)
 	}
 	if a := r.Account; a != nil && a.Standbys > 0 { // Most are in the trash, and so not among the shelves.
-		text += fmt.Sprintf("; it has %s, and %s for seats that it lost while away", count(a.Seats, "seat", "seats"), count(a.Standbys, "standby", "standbys"))
+		text += fmt.Sprintf("; it has %s, and %s for seats that it once had", count(a.Seats, "seat", "seats"), count(a.Standbys, "standby", "standbys"))
 	}
 	return text
 }
