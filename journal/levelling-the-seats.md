@@ -29,15 +29,28 @@
 A liar can go on showing such an order, as it can one for an early rebuild that was called off. That keeps the group from being levelled, and counts as a rebuild in `RepairsFill`.
 
 ## The judges, and P341
-`not-robbed` forbade this move. It now allows a change of hands with no fault of the holder's only if all of these hold, and `TestASoundSeatMayGoOnlyToAnEmptierStandbyThatKeptItsShelf` breaks each in turn:
+`not-robbed` forbade this move. It now allows a change of hands with no fault of the holder's only if all of these hold, and `TestASoundSeatMayGoOnlyToAnEmptierStandbyThatKeptItsShelf` and `TestARobberyDoesNotPassForLevelling` break each in turn:
 1. An acknowledgement or a report has had the new holder in that very seat. So no drawn host can pass. Simulator seed 5300222 had a standby that had held its seat only while no keeper gave reports. So it will also do if the seat changed hands between two reports, while that host had the slot and was silent for a grace.
-2. By the sweeps of its disk it has had the slot whole ever since, on its shelf or in its trash. So it was sent nothing.
-3. It may have the seat by its invitation and side, and no holder of the group was silent throughout.
-4. The old holder had shelves of five more groups than the new one had seats in.
+2. By the sweeps of its disk it has had the followed file's slot whole ever since, on its shelf or in its trash, and the slots of the group's other acknowledged files for two graces. So it was sent none of them.
+3. It may have the seat by its invitation and side. It was not banned, or unable to pass a proof, throughout the *window*: from a twentieth of a deadline before the last report that named the old holder, to the first that named the new.
+4. Neither the old holder nor any other of the group was silent throughout the window.
+5. The old holder had shelves of five more groups than the new one surely had seats in. A shelf does not count if calm keepers named other hosts for all of its group's seats, around the window.
+   Where reports are lacking, the new holder's seat counts if it was last named for it, and no other disk has had the slot since.
 
-**Why that is as strict.** The old rule caught keepers that took a seat for too short a silence, or for their own trouble. Such a wrong repair now passes only if it goes to a standby that is five seats emptier, in a group where nobody else is silent.
-Levelling may make that very change at that very time, with the same result for both hosts, so no record of seats and disks can tell the two apart. Every other wrong repair is caught as before, and `kept` and `trash` still judge the old shelf.
-The judge does not check the level, the wait, or that there was no storm: the planner's tests do. It follows one file of each group, and counts the holder's strays as seats, since reports are too sparse for an exact count.
+**The first version was not as strict as this entry claimed.** A model that checked it wrote six robberies that passed, though levelling could have made none of them. The old rule caught all six, and so does this one ([B5440](bugs/b5440-robberies-that-passed-for-levelling.md)).
+
+**It is still less strict than the old rule,** which forbade every such move. A wrong repair passes if it goes to a former holder with a whole shelf, and one of these holds:
+
+| case | why it passes |
+|---|---|
+| The holder is sound and five seats fuller | Levelling may make that very move, so no record of seats and disks can tell them apart |
+| The holder's short silence, or the taker's ban, covers only a part of the window | Levelling may have moved the seat in the rest of it |
+| The lead is made of the holder's strays, in groups that have no reports around the window, or while a keeper was at fault | A disk does not show which shelves are seats |
+| The taker's seats are undercounted, in groups that have no reports, and where another host has had its slot too | The same |
+| The taker lost its seat in a way that makes no standby, yet is whole, unbanned and able to prove | The record does not say why keepers took a seat, only why they might have |
+| The level, the wait of half a deadline, or a storm forbade the move | The judge does not check these. The planner's and the keepers' tests do |
+
+`kept` and `trash` still judge the old shelf.
 
 `check/judge.py` needed no change, and is as strict as it was. It judges only a seat's first holder, and a seat has a standby only once that holder has lost it, for which the judge demands a cause.
 

@@ -145,8 +145,10 @@
 //     for stale only within a grace of the change, or if a keeper has been at fault since.
 //   - A seat may also go back to level the seats, if all of these hold. A report or an acknowledgement has had the new holder
 //     in that seat, or the seat changed hands between two reports while that host had the slot and was silent for a grace.
-//     It has had the slot whole ever since, on its shelf or in its trash, and may have the seat. No holder of the group was silent
-//     throughout. And the old holder had shelves of at least five more groups than the new one had seats in. The old shelf is then judged by "kept" and "trash".
+//     It has had the slot whole ever since, on its shelf or in its trash, and those of the group's other files for two graces. It may have
+//     the seat, and was not banned, or unable to pass a proof, throughout. Neither the old holder nor any other of the group was silent throughout.
+//     And the old holder had shelves of at least five more groups, sure strays aside, than the new one surely had seats in.
+//     The old shelf is then judged by "kept" and "trash".
 //   - A host may also lose its seat if no keeper could reach it for four graces, which only keeper-blind-hours does (B1621).
 //   - In a closed network, a stand-in may also lose its seat, but only to a host that may have that seat.
 //     A stand-in is a guest in an invited seat, or a host in another side's. No report need show that host in the seat if it
@@ -193,8 +195,9 @@
 //   - A temporary file is held to every other rule until its term ends, in true time from the start of its store. A copy that two stores share is
 //     held to the later end. Its permanent twin is another file, and so is the same content under another term.
 //   - "kept" and "trash" let a slot go with no successor only if its own entry has a term, and that is over, or its host has just taken a stolen key's order.
-//   - Another five quarters of its term, a grace and a deadline later, no honest host has it on a shelf. That holds if the keepers were calm and sure,
-//     n hosts were fit, and no stolen key touched its group.
+//   - An expired shelf stays in the trash for a day, or a seventh of its term if that is less.
+//   - Another five quarters of its term, a grace and a deadline later, no honest host has it on a shelf. That holds if the keepers were sure and had no second copy,
+//     n hosts were fit, and no stolen key touched its group. Time in which a keeper was at fault does not count.
 //   - With no fault, a publisher who fills half of the swarm's room in each term is never refused, and nor are permanent files.
 //
 // # Rule: bounded

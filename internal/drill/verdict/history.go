@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
@@ -23,8 +24,9 @@ type history struct {
 	hosts, keepers []string
 	members        []string // the keepers that run etcd
 	faultsOf       map[string][]record.Fault
-	noticed        map[shelf]record.Time // when a liar had given liesToNotice bad reads
-	outages        map[shelf]outages     // a cache
+	noticed        map[shelf]record.Time             // when a liar had given liesToNotice bad reads
+	outages        map[shelf]outages                 // a cache
+	trashStays     func() map[heldSlot][]record.Span // [history.readTrash], read once
 
 	noQuorum  record.Spans // no majority of etcd's members could act, or it had only just become able
 	unwatched record.Spans // that, or every keeper was blind
@@ -72,6 +74,7 @@ func newHistory(r *record.Record, skew time.Duration) *history {
 	h.noteStops()
 	h.readLedger()
 	h.matchAcks()
+	h.trashStays = sync.OnceValue(h.readTrash)
 	return h
 }
 

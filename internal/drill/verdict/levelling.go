@@ -16,9 +16,33 @@ func (h *history) levelled(p *placing, old *holding, all map[*placing][]record.S
 	taker := s.Hosts[index]
 	held, had := h.lastHeld(p, index, taker, all[p], last)
 	silent := func(host string) bool { return host != "" && when.Minus(h.surelyDown(host)).Length() == 0 }
-	return had && h.keptSince(p, index, taker, record.Span{From: held, To: s.From}) && h.seating().maySit(taker, index) &&
-		!slices.ContainsFunc(s.Hosts, silent) && h.mostSeats(old.host, when) >= leastSeats(taker, all, when)+leastLead
+	return had && h.keptSince(p, index, taker, record.Span{From: held, To: s.From}) && h.keptShelf(old, taker, held, when) &&
+		h.mayTake(shelf{taker, p.group}, index, when) && !silent(old.host) && !slices.ContainsFunc(s.Hosts, silent) &&
+		h.mostSeats(old.host, all, when) >= h.leastSeats(taker, all, when)+leastLead
 }
+
+// mayTake reports whether, at some time in s, a host was fit for a seat, not banned, and able to pass a proof of its shelf.
+func (h *history) mayTake(taker shelf, index int, s record.Span) bool {
+	reports, before, _ := around(h.Reports, func(r record.Report) record.Span { return r.Span }, s)
+	unbanned := func(r record.Report) bool {
+		return !slices.Contains(r.Banned, taker.host) && !slices.Contains(r.BanWaits, taker.host)
+	}
+	return h.seating().maySit(taker.host, index) && (!before || slices.ContainsFunc(reports, unbanned)) && s.Minus(h.outagesOf(taker).unproved).Length() > 0
+}
+
+// around returns the reports from the last before s to the first after it, and whether each of those two exists.
+func around[R any](reports []R, when func(R) record.Span, s record.Span) (_ []R, before, after bool) {
+	from := slices.IndexFunc(reports, func(r R) bool { return when(r).To > s.From })
+	if from < 0 {
+		from = len(reports)
+	}
+	if to := slices.IndexFunc(reports, func(r R) bool { return when(r).From >= s.To }); to >= 0 {
+		reports, after = reports[:to+1], true
+	}
+	return reports[max(from-1, 0):], from > 0, after
+}
+
+func spanOfSeats(r record.Seats) record.Span { return r.Span }
 
 // lastHeld returns the latest time up to t at which an acknowledgement or a report had a host in a seat, or it can have had it unseen.
 func (h *history) lastHeld(p *placing, index int, host string, reports []record.Seats, t record.Time) (_ record.Time, had bool) {
@@ -48,13 +72,35 @@ func (h *history) keptSince(p *placing, index int, host string, s record.Span) b
 		} else if c.destroyed && c.went.Touches(s) {
 			return false
 		}
-		there = slices.Concat(there, []record.Span{c.perhaps()}, h.readTrash()[heldSlot{host, c.slot}])
+		there = slices.Concat(there, []record.Span{c.perhaps()}, h.trashStays()[heldSlot{host, c.slot}])
 	}
 	return !slices.ContainsFunc(s.Minus(record.Union(there...)), func(absence record.Span) bool { return absence.Length() > h.grace })
 }
 
-// mostSeats returns of how many groups a host had a shelf outside its trash during s. Keepers may not know of the drill's damage yet.
-func (h *history) mostSeats(host string, s record.Span) int {
+// keptShelf is [history.keptSince] for every file that was owed on the old holder's shelf. It looks back only two graces before s,
+// since a repair that was called off may have mended the taker's shelf earlier. And it ends when a slot last came, since damage may follow the move.
+func (h *history) keptShelf(old *holding, taker string, held record.Time, s record.Span) bool {
+	index := old.slot.Index
+	for _, p := range h.ackedPlacings() {
+		onOld := func(c *holding) bool { return c.host == old.host && c.perhaps().Touches(s) }
+		if p.group != old.group || p.unlisted || p.ends < s.To || p.acked > s.From || !slices.ContainsFunc(p.holdings[index], onOld) {
+			continue
+		}
+		c := newestOn(p.holdings[index], taker, s.To)
+		if c < 0 {
+			return false
+		}
+		since := record.Span{From: max(held, p.acked, s.From.Add(-2*h.grace)), To: max(s.From, p.holdings[index][c].came.From)}
+		if since.From < since.To && !h.keptSince(p, index, taker, since) {
+			return false
+		}
+	}
+	return true
+}
+
+// mostSeats returns of how many groups a host had a shelf outside its trash during s, leaving out sure strays.
+// Keepers may not know of the drill's damage yet.
+func (h *history) mostSeats(host string, all map[*placing][]record.Seats, s record.Span) int {
 	groups := map[string]bool{}
 	for _, placings := range h.placings {
 		for _, p := range placings {
@@ -65,18 +111,47 @@ func (h *history) mostSeats(host string, s record.Span) int {
 			}
 		}
 	}
+	for p, reports := range all {
+		if groups[p.group] && h.surelyUnseated(host, reports, s) {
+			delete(groups, p.group)
+		}
+	}
 	return len(groups)
 }
 
-// leastSeats returns in how many groups every report names a host, from the last before s to the first after it.
-func leastSeats(host string, all map[*placing][]record.Seats, s record.Span) int {
+// surelyUnseated reports whether calm keepers named other hosts for all of a group's seats, from before s until after it.
+func (h *history) surelyUnseated(host string, reports []record.Seats, s record.Span) bool {
+	reports, before, after := around(reports, spanOfSeats, s)
+	maySeat := func(r record.Seats) bool { return slices.Contains(r.Hosts, host) || slices.Contains(r.Hosts, "") }
+	return before && after && !slices.ContainsFunc(reports, maySeat) && h.undisturbed(record.Span{From: reports[0].From, To: reports[len(reports)-1].To})
+}
+
+// leastSeats returns in how many groups a host surely had a seat throughout s. Every report around s must name it.
+// Where none follows s, or none comes before it, the disks must show that nobody else can have had the seat.
+func (h *history) leastSeats(host string, all map[*placing][]record.Seats, s record.Span) int {
 	groups := map[string]bool{}
-	for p, reports := range all {
-		from := slices.IndexFunc(reports, func(r record.Seats) bool { return r.To > s.From })
-		to := slices.IndexFunc(reports, func(r record.Seats) bool { return r.From >= s.To })
-		if from > 0 && to >= from && !slices.ContainsFunc(reports[from-1:to+1], func(r record.Seats) bool { return !slices.Contains(r.Hosts, host) }) {
+	for _, p := range h.ackedPlacings() {
+		reports, before, after := around(all[p], spanOfSeats, s)
+		if groups[p.group] || slices.ContainsFunc(reports, func(r record.Seats) bool { return !slices.Contains(r.Hosts, host) }) {
+			continue
+		}
+		named, since := p.ackedOn, p.acked
+		if before {
+			named, since = reports[0].Hosts, reports[0].From
+		}
+		if before && after || since <= s.From && h.heldAlone(p, slices.Index(named, host), host, record.Span{From: since, To: s.To}) {
 			groups[p.group] = true
 		}
 	}
 	return len(groups)
+}
+
+// heldAlone reports whether a host had a slot throughout s, no other had it, and the catalog had no cause to forget the file.
+func (h *history) heldAlone(p *placing, index int, host string, s record.Span) bool {
+	if index < 0 || index >= len(p.holdings) || p.unlisted || p.ends < s.To || h.catalogLost(s) || h.tooFewSlots(p).Touches(s) {
+		return false
+	}
+	own := func(c *holding) bool { return c.host == host && c.came.From <= s.From && c.went.From >= s.To }
+	rival := func(c *holding) bool { return c.host != host && c.perhaps().Touches(s) }
+	return slices.ContainsFunc(p.holdings[index], own) && !slices.ContainsFunc(p.holdings[index], rival)
 }
