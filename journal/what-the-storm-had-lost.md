@@ -48,6 +48,9 @@ Only one storm of each build counts by the drill's rules. The others had under 2
 On ten cores of a shared machine, in turn, f8d5595a with its own polls took 0.82, 0.81 and 0.85, and 8885f476 took 0.78, 0.76 and 0.79. By the hosts' clocks that is 1.75, 1.81 and 1.73 times the limit, against 1.68, 1.71 and 1.71.
 The median fetch took 137 to 156 ms before, and 162 to 173 after. The runs side by side do not show that cost.
 
+One run with `--aged --calm 0.1` filled the hosts as the model says, with no refusal. **It took 1.00 of the deadline, against a forecast of 0.92.** Keepers took no stores in it.
+Its limit was 60.3 s, so the lost hosts held about a tenth more than usual, and uploads were only 0.74 full. The build before was not run so.
+
 ## What each change gained
 All have the new polls and `--calm 0.1`, in which a new keeper's first proofs still take 4% of the uploads. Like runs differ by about 0.04. The switches are in [a patch](unmerged/storm-trials.patch).
 
