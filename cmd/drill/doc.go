@@ -165,6 +165,7 @@
 //
 // Then stop the packs of the first twentieth of the hosts, which are region-0. When follow counts no seat there,
 // "drill scale seats $swarm" says how many were taken from other hosts. On one machine, "drill scale swarm" does all this.
+// With --stuck on every piece, some seats never heal, and must hold up no others. Packs double their memory unless GOMEMLIMIT is set.
 //
 // # Profiles
 //

@@ -62,7 +62,7 @@ func withLayout(cmd *cobra.Command, c *common, run func(network string, l scale.
 	f.IntVar(&l.Hosts, "hosts", 40_000, "in the whole swarm, a multiple of 40")
 	f.IntVar(&l.Shelves, "shelves", 600, "on each host")
 	f.IntVar(&l.Files, "files", 1, "in each group")
-	f.IntVar(&l.Unfit, "unfit", 0, "groups whose shelves are too large for any host's room, so that their lost seats stay in the queue")
+	f.IntVar(&l.Stuck, "stuck", 0, "groups whose rebuilds all hang, so that their lost seats never heal")
 	f.StringSliceVar(&l.Machines, "machines", nil, "the IP `addresses` of those that run the hosts, in equal shares (default: loopback)")
 	f.Uint8Var(&l.Subnet, "subnet", 100, "second byte of the hosts' loopback addresses")
 	cmd.MarkFlagRequired("network")
@@ -130,8 +130,8 @@ func newScaleSeats(c *common) *cobra.Command {
 	return withObserver(cmd, c, func(o *scale.Observer) error {
 		seats, err := o.Seats(cmd.Context(), max(1, *keepers))
 		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "%d kept, %d healed, %d robbed, %d missing; %d still in region-0, and %d more that fit nowhere\n",
-				seats.Kept, seats.Healed, seats.Robbed, seats.Missing, seats.Waiting, seats.Unfit)
+			fmt.Fprintf(cmd.OutOrStdout(), "%d kept, %d healed, %d robbed, %d missing; %d still in region-0, and %d more that are stuck\n",
+				seats.Kept, seats.Healed, seats.Robbed, seats.Missing, seats.Waiting, seats.Stuck)
 			for _, example := range seats.Examples {
 				fmt.Fprintln(cmd.OutOrStdout(), example)
 			}

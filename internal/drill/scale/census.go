@@ -131,7 +131,7 @@ type SeatCounts struct {
 	Robbed  int // were outside it, and have another host
 	Missing int // have no host, or belong to a group that a look-up does not find
 	Waiting int // are in the lost region still. They count as kept too
-	Unfit   int // likewise, but of groups that fit nowhere
+	Stuck   int // likewise, but no rebuild of them can end
 	// Examples names the first few seats that are robbed, missing or waiting, to be looked for in the keepers' logs.
 	Examples []string
 }
@@ -163,8 +163,8 @@ func (o *Observer) Seats(ctx context.Context, keepers int) (sum SeatCounts, _ er
 			}
 			switch {
 			case holder == int(hosts[i]):
-				if sum.Kept++; holder < l.Hosts/regions && l.fitsNowhere(batch*api.MaxLookup+i/n) {
-					sum.Unfit++
+				if sum.Kept++; holder < l.Hosts/regions && l.isStuck(batch*api.MaxLookup+i/n) {
+					sum.Stuck++
 				} else if holder < l.Hosts/regions {
 					add(&sum.Waiting, "waiting")
 				}

@@ -23,8 +23,8 @@ const (
 	firstPort = 8000
 	// fileSize leaves most of a slot as zeros, so that a file takes 1.6 kB of a [memDisk]. Among 60 million files, two are alike in one layout of 10,000.
 	fileSize = 8
-	// tightRoom is what each host has free if some groups fit nowhere. The keepers count those shelves' gaps as held.
-	tightRoom = 1 << 30
+	// stuckGap before a file has [slowRebuilds] take weeks to reach it.
+	stuckGap = 1 << 30
 )
 
 // Layout says where the packed hosts of a swarm are, and which shelves each has at the start. It follows from
@@ -35,8 +35,8 @@ type Layout struct {
 	Hosts   int
 	Shelves int // on each host, but for a few that a round leaves over
 	Files   int // in each group
-	// Unfit is how many groups have a gap before their last file that is larger than any host's room. Their seats can never be rebuilt.
-	Unfit int
+	// Stuck is how many groups have a last file at which every rebuild hangs, so that their lost seats never heal.
+	Stuck int
 	Seed  uint64
 	// Machines has their addresses, and each runs an equal share of the hosts, on ports from 8000 up.
 	// If there are none, each host has an address of its own in 127.Subnet.0.0/16.
@@ -75,7 +75,7 @@ const lostRegion = "region-0"
 // groups returns how many there are, under a code of n slots.
 func (l Layout) groups(n int) int { return l.Shelves * (l.Hosts / n) }
 
-func (l Layout) fitsNowhere(group int) bool { return group < l.Unfit }
+func (l Layout) isStuck(group int) bool { return group < l.Stuck }
 
 // seat is a host's place in one of a layout's groups.
 type seat struct{ host, group, index int }

@@ -13,7 +13,7 @@ import (
 
 const (
 	pageSize = 4096
-	// diskRoom is what a memDisk usually says that it has free: the target's share of one host.
+	// diskRoom is what every memDisk says that it has free: the target's share of one host.
 	diskRoom = 150e9
 )
 
@@ -22,7 +22,6 @@ const (
 type memDisk struct {
 	// beforeWrite may be nil. It runs outside the lock.
 	beforeWrite func(name string, offset int64)
-	room        int64 // that it says is free, whatever it holds
 
 	mu    sync.Mutex
 	files map[string]*memFile
@@ -39,7 +38,7 @@ type memPage struct {
 	runs  []byte // see [appendRuns]
 }
 
-func newMemDisk() *memDisk { return &memDisk{room: diskRoom, files: map[string]*memFile{}} }
+func newMemDisk() *memDisk { return &memDisk{files: map[string]*memFile{}} }
 
 func (d *memDisk) Open(name string) (disk.File, error) {
 	d.mu.Lock()
@@ -90,7 +89,7 @@ func (d *memDisk) Remove(name string) error {
 }
 
 func (d *memDisk) Sync() error          { return nil }
-func (d *memDisk) Free() (int64, error) { return d.room, nil }
+func (d *memDisk) Free() (int64, error) { return diskRoom, nil }
 func (d *memDisk) Uncache(string)       {}
 
 func (f *memFile) allocated() int64 { return f.padding + int64(len(f.pages))*pageSize }

@@ -53,9 +53,7 @@ func (p Pack) Run(ctx context.Context, log *log.Logger) error {
 		if configs[i], err = p.configOf(p.First+i, invitation, secret); err != nil {
 			return err
 		}
-		if disks[i] = newMemDisk(); p.Unfit > 0 {
-			disks[i].room = tightRoom
-		}
+		disks[i] = newMemDisk()
 		configs[i].FS = disks[i]
 	}
 	if err := p.fill(ctx, configs, disks); err != nil {

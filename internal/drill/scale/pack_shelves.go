@@ -35,8 +35,8 @@ func (p Pack) fill(ctx context.Context, configs []host.Config, disks []*memDisk)
 		if err != nil {
 			return err
 		}
-		if p.fitsNowhere(s.group) {
-			files.list[len(files.list)-1].Offset += tightRoom
+		if p.isStuck(s.group) {
+			files.list[len(files.list)-1].Offset += stuckGap
 		}
 		i := s.host - p.First
 		label := group.Label{Shelf: group.ShelfID{Group: p.groupID(s.group), Index: s.index}, Host: configs[i].Self.ID(), Assigned: assigned}
@@ -67,6 +67,6 @@ func (p Pack) fill(ctx context.Context, configs []host.Config, disks []*memDisk)
 // trash has a shelf lie in the trash since two days ago, and seem so large that the host could use its room.
 func trash(d *memDisk, id group.ShelfID, set identity.Set) error {
 	name := shelf.Name(id) + ".shelf"
-	d.files[name].padding = d.room / 4
+	d.files[name].padding = diskRoom / 4
 	return d.Rename(name, fmt.Sprintf("%s.drill.%d.trash", shelf.Name(id), 2*set.Deadline.Day()/time.Second))
 }
