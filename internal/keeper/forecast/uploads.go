@@ -67,7 +67,8 @@ func served(code erasure.Code, helpers []Helper, spares float64, rateOf func(Hel
 		rates[i] = rateOf(h)
 	}
 	asking := func(asked int) float64 {
-		return sustainableRate(rates, parts, 1+spares*float64(code.N-1-asked)/float64(asked))
+		all := float64(code.N - 1 - asked) // With less than one whole spare, any one host could stop all stores.
+		return sustainableRate(rates, parts, 1+max(min(all, 1), spares*all)/float64(asked))
 	}
 	// With too few helpers worth waiting for, a rebuilder turns to k whole blocks.
 	return max(asking(code.D), asking(code.K)*code.RepairCost()/float64(code.K))

@@ -47,3 +47,13 @@ func TestOneHostCannotShutOutStoresThoughEveryRebuildAsksIt(t *testing.T) {
 		t.Errorf("%d bytes a second, where whole blocks are worth %.0f", got, want)
 	}
 }
+
+// B5452
+func TestOneHostWithNoDiskToSpareCannotShutOutStoresIfTheCodeHasASpareHelper(t *testing.T) {
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 4, 6)
+	helpers := slices.Repeat([]Helper{{Up: 1000, Shelves: 10}}, 6)
+	helpers[0].Up = 0
+	if got := served(code, helpers, usableSpares, func(h Helper) float64 { return float64(h.Up) }); got < 4000 {
+		t.Errorf("five hosts of 1000 bytes a second serve %.0f", got)
+	}
+}
