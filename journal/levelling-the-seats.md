@@ -61,7 +61,7 @@ Only the last row stands out in both columns. To count spares less may save traf
 | 5300201 to 5300260 | `homes,keeper-restart-all,host-slow,churn` | 699, in 54 | 17 broke `progress`, and one `not-robbed`, which was the judge's gap below |
 
 That last mix takes away so many hosts that stores stop with or without levelling: 18 of the same seeds failed on f8d5595a.
-Seed 5300235 also broke `repaired`. It does so too in a build that orders no levelling move, but did not on f8d5595a under four schedules. Its rebuilds ended with holes from before any host was back. That was not traced further.
+Seed 5300235 also broke `repaired`. It does so too in a build that orders no levelling move, but did not on f8d5595a under four schedules. Its rebuilds ended with holes from before any host was back. It is [B5461](bugs/b5461-a-rebuild-gives-up-on-a-late-last-source.md), which f8d5595a shows under other schedules.
 
 On real processes, `check/run --seed 5301 --shelf-size 256KB` kept every promise, with 97 levelling moves.
 

@@ -1,6 +1,6 @@
 # B5460: the drill's judge takes levelling for robbery, if the standby had its seat before a file's first report
 
-Status: open. Effect: tests.
+Status: fixed.
 
 ## How it showed
 Seed 9600193 of the simulator broke `not-robbed` at 47b84539. A model traced it, and the product did no wrong.
@@ -10,11 +10,8 @@ The group had two files. The judge allowed the move for one, and blamed it for t
 ## Cause
 `lastHeld` in `drill/verdict` allows that a standby held its seat between two reports, but not between the acknowledgement and the first report.
 
-## What was tried
-With the acknowledgement taken as the first report, that seed's record breaks no promise, and the judge's other tests pass. That widens an excuse, so it waits for a second reader.
+## Fix
+The acknowledgement counts as the first report, and that seed's record breaks no promise. This widens an excuse, so a second model read it: the standby must still have had the slot, and been silent for long enough to lose it.
 
 ## Tests
-`TestAStandbyMayHaveHadItsSeatBeforeAFilesFirstReport` in `internal/drill/verdict` is expected to fail.
-
-## Known issue
-A seed in which a seat is levelled can break `not-robbed`, though the product did no wrong.
+`TestAStandbyMayHaveHadItsSeatBeforeAFilesFirstReport` in `internal/drill/verdict`.

@@ -46,12 +46,15 @@ func spanOfSeats(r record.Seats) record.Span { return r.Span }
 
 // lastHeld returns the latest time up to t at which an acknowledgement or a report had a host in a seat, or it can have had it unseen.
 func (h *history) lastHeld(p *placing, index int, host string, reports []record.Seats, t record.Time) (_ record.Time, had bool) {
+	if index < len(p.ackedOn) {
+		reports = slices.Concat([]record.Seats{{Span: record.Span{From: p.acked, To: p.acked}, Hosts: p.ackedOn}}, reports)
+	}
 	for i, r := range slices.Backward(reports) {
 		if r.From <= t && (r.Hosts[index] == host || i > 0 && h.heldBetween(p, index, host, reports[i-1], r)) {
 			return r.From, true
 		}
 	}
-	return p.acked, index < len(p.ackedOn) && p.ackedOn[index] == host
+	return 0, false
 }
 
 // heldBetween reports whether a seat changed hands between two reports, and a host had the slot then, and was silent for long enough to lose it.

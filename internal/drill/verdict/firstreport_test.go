@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
@@ -22,5 +21,5 @@ func TestAStandbyMayHaveHadItsSeatBeforeAFilesFirstReport(t *testing.T) {
 		return s.alsoSeats("d", 4)
 	}
 	levelled(true).wantNoBlame(t, "not-robbed")
-	knownbug.Shows(t, "B5460", levelled(false).blame(t, "not-robbed"))
+	levelled(false).wantNoBlame(t, "not-robbed")
 }
