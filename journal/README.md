@@ -161,6 +161,9 @@ An entry describes the code as it was then, so it may name files that have since
 | [Hosts filled level](hosts-filled-level.md) | A host's weight ends just past its part, which takes about 7% off an aged swarm's heal time. |
 | [Where the time goes](where-the-time-goes.md) | The main job on sixty machines, phase by phase and seek by seek; what did not help; the forecast fitted to it. |
 | [Outages in the model](outages-in-the-model.md) | What homes' outages cost, why standbys need room, and how they compare with surplus slots. |
+| [Levelling the seats](levelling-the-seats.md) | A standby takes its seat back from a fuller holder. By the model, homes then admit 1.5 PB, and not 1.1. |
+| [Admitting host by host](admitting-host-by-host.md) | Storms among unequal hosts outlasted the forecast, so keepers admit less. |
+| [What the storm had lost](what-the-storm-had-lost.md) | Mostly the drill's own polls. The product heals 2% sooner. |
 | [A forecast that storms do not outlast](a-true-forecast.md) | The allowances for links and audits, and the storms that they were fitted to and checked on. |
 | [Emulating slow links for the storm on one machine](storm-links.md) | How the benchmark's links are capped. |
 | [The storm on real machines](storm-on-real-machines.md) | 100 machines, real delay and slow disks: just past the deadline. |
@@ -203,6 +206,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A keeper's calls and writes at the target](a-keepers-calls-at-the-target.md) | One budget of calls robbed slow hosts, and early writes of a lost catalog's seats were waste. |
 | [Status, stores and pings at the target](status-stores-and-pings-at-the-target.md) | In a storm `status` waited for etcd, and not for its 40,000 lines. A burst of pings ended those of slow hosts. |
 | [Ten times the target](ten-times-the-target.md) | On paper: 100,000 hosts and 600 million files fit one etcd, but need cheaper calls to hosts. |
+| [Keepers that carry a storm](keepers-in-a-storm.md) | Old against new at a quarter of the size, and 40,000 hosts on eight workers. Descriptors end the handshakes, but stores needed five more changes. |
 | [Where the keepers' time goes](where-the-keepers-time-goes.md) | A lost catalog and a storm of 24,000 hosts, beside their limits. Workers now keep their hosts' connections and heal in time, but stores still miss their bar. |
 
 ## Testing, and the shape of the code

@@ -139,8 +139,4 @@ The time until repair begins after a lost catalog was not measured, since nothin
 4. **The bed.** In the first eight minutes of run 5's moves the median machine of hosts was 19% idle, and the busiest 6%, and a store needs 24 hosts. So that run cannot show that five workers are worse than three. We had sized the hosts by run 2, which had fewer moves.
 5. **Hosts' delay meters** ask twice a second while a link is busy, and a worker has room for 6,000 callers. Real rebuilds would keep all 8,000 links busy, which these tiny ones did not. That load has not been measured.
 
-## The question a third time
-1. At a quarter of the size, old against new: do three workers of 2 cores carry a storm of 6,000 hosts, with under 0.08 handshakes a call, proofs under 90 s behind and a store's p99 under 5 s?
-2. If so, do 40,000 hosts heal in time with stores going on, on the fewest keepers that should suffice, while some seats fit nowhere? Is any honest host robbed?
-
-One machine cannot say. Even the quarter needs 80 cores for its hosts, or their own handshakes decide a store's time.
+[The next runs](keepers-in-a-storm.md) mended the first three of these.

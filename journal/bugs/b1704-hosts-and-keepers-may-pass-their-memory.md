@@ -22,7 +22,7 @@ A host has fewer turns and connections, and its limits add up to 255 MiB (`host/
 A host serves 48 long reads at once, not 96, and 64 for rebuilders, not 80. No storm was measured on real processes.
 
 ## What is left
-Strangers who also stall a request on every connection add 75 MiB, by arithmetic. Nothing was tried for keepers: `drill scale growth` at 60 million files needs more disk than was at hand.
+Strangers who also stall a request on every connection add 75 MiB, by arithmetic. A worker [with 5,000 of 40,000 hosts](../keepers-in-a-storm.md#full-size) reached 4.2 GiB in a storm. Nothing was tried for keepers: `drill scale growth` at 60 million files needs more disk than was at hand.
 
 ## What was tried for the rest
 With 210 connections in place of 640 the sum fits, and the expected failure passed. In one run each, 200 readers of a 4 MiB file on 24 hosts at 10 Mbit/s took 60 s, against 54.
@@ -32,4 +32,4 @@ It was not kept. Real crowds would pay for an excess that no run has reached, an
 `TestAHostsLimitsAddUpToNoMoreThanItsBoundOnMemory` in `host` asserts the sum, and is expected to fail for stalled requests.
 
 ## Known issue
-Allow a host 384 MiB, and such a keeper 4 GiB.
+Allow a host 384 MiB, and such a keeper 5 GiB.
