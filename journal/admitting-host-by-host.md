@@ -93,3 +93,7 @@ It dealt the seats that standbys take back as if nothing levelled them. It now t
 - The beds have no TCP and no keeper, and have been 0.1 to 0.2 too hopeful. A storm at the limit has 0.15 to spare.
 - `plan` knows of no slow hosts, and gives up to a twelfth more than keepers admit in the model, where one host in twenty has a fifth of its link.
 - Sixty real machines, a fifth of them with 2.5 times the seats, would show how much the forecast may be eased. The choice did not depend on that, so they were not run.
+
+## A second reading
+A second model checked the changed tests. `young_test.go` has a new premise: the young swarm's hosts are unequal, as the aged one's are. With the old one it fails, by 35m18s against 30m.
+`age_test.go` had left the new term out of every row. It now does so only in the one that the term moves by 30%, since its references are the old keepers' forecasts. That model also found [B5452](bugs/b5452-one-tiny-disk-stopped-all-stores.md).

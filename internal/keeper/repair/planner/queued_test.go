@@ -1,8 +1,11 @@
 package planner
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // queuedSeat has two lost shelves in a storm. Host 25 is rebuilding one, and host 26 is idle but slow. The other shelf has waited for a step.
@@ -49,4 +52,15 @@ func TestASeatInAStormsQueueDoesNotWaitForAHostThatIsLate(t *testing.T) {
 			t.Error("no host has been asked for the second shelf")
 		}
 	}
+}
+
+func TestASeatInAStormsQueueGoesToASlowHostBeforeItsDeadline(t *testing.T) {
+	w, first := queuedSeat(t)
+	late := errors.New("the seat has waited for a whole deadline, and a slow host is still idle")
+	for end := w.now.Add(time.Duration(w.deadline)); w.now.Before(end) && late != nil; w.wait(w.deadline.Beat()) {
+		if first.keepOnCourse(w.now.Add(w.deadline.Grace())); len(w.dispatch()) > 0 {
+			late = nil
+		}
+	}
+	knownbug.Shows(t, "B5454", late)
 }
