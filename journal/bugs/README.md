@@ -846,3 +846,12 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5383](b5383-a-mirror-in-a-sandbox-misses-a-disk.md) | `put --mirror` can remove an unmounted disk's files from the name, if it runs in a container and the last mirror did not, or the reverse | **partly fixed** |
 | [B5384](b5384-mirrors-were-refused-with-no-disk-missing.md) | mirrors were refused until an `rm`, with no disk missing | fixed |
 | [B5385](b5385-an-empty-file-was-never-left-over.md) | a restore into a folder with no record mixed two states if the left-over file was empty | fixed |
+| [B5440](b5440-robberies-that-passed-for-levelling.md) | the drill's judge took six robberies for levelling | fixed |
+| [B5441](b5441-host-status-blamed-a-host-that-gave-seats-back.md) | `host status` blamed a host that gave seats back | fixed |
+| [B5450](b5450-a-keeper-that-was-far-behind-kept-its-work.md) | a keeper that was far behind on proofs kept its work | fixed |
+| [B5451](b5451-a-bulk-stat-waited-for-one-host-at-every-file.md) | after all keepers restarted, a bulk `stat` waited for a stalling host at every file | fixed |
+| [B5452](b5452-one-tiny-disk-stopped-all-stores.md) | one host that stated a tiny disk stopped all stores of a small network | fixed |
+| [B5453](b5453-a-slow-keeper-takes-its-work-back-at-once.md) | a keeper that is too slow for its proofs takes its work back within seconds | **open** |
+| [B5454](b5454-seats-queue-for-one-quick-host.md) | if only a few quick hosts have room, a storm waits for them while slow hosts stand idle | **open** |
+| [B5460](b5460-the-judge-misses-a-seat-held-before-the-first-report.md) | the drill's judge takes levelling for robbery, if the standby had its seat before a file's first report | fixed |
+| [B5461](b5461-a-rebuild-gives-up-on-a-late-last-source.md) | a file that is down to k slots is not rebuilt while one of their hosts answers minutes late | **open** |
