@@ -206,6 +206,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A keeper's calls and writes at the target](a-keepers-calls-at-the-target.md) | One budget of calls robbed slow hosts, and early writes of a lost catalog's seats were waste. |
 | [Status, stores and pings at the target](status-stores-and-pings-at-the-target.md) | In a storm `status` waited for etcd, and not for its 40,000 lines. A burst of pings ended those of slow hosts. |
 | [Ten times the target](ten-times-the-target.md) | On paper: 100,000 hosts and 600 million files fit one etcd, but need cheaper calls to hosts. |
+| [Each interface, before and after the changes for storms](each-interface-before-and-after-the-storms-changes.md) | Restores of small files gained a quarter. Lone fetches through the gateway lost a sixth, which was not traced. |
 | [Keepers that carry a storm](keepers-in-a-storm.md) | Old against new at a quarter of the size, and 40,000 hosts on eight workers. Descriptors end the handshakes, but stores needed five more changes. |
 | [Where the keepers' time goes](where-the-keepers-time-goes.md) | A lost catalog and a storm of 24,000 hosts, beside their limits. Workers now keep their hosts' connections and heal in time, but stores still miss their bar. |
 

@@ -41,7 +41,7 @@ To spare each host's oldest ping would let 1,536 frozen hosts stop all pings for
 The first two need 32 keepers and over half an hour, so the third has a swarm of its own, with half of the shelves.
 
 ## The answers
-2e387c57 ran with one line added, which logged each call that a budget ended. The two swarms ran at once, for 478 core-hours. [Performance](../docs/performance.md#40000-hosts) has the figures.
+2e387c57 ran with one line added, which logged each call that a budget ended. The two swarms ran at once, for 478 core-hours. The figures are [below](#the-figures).
 To save time the hosts froze before the recovery scan had ended, so on 32 keepers operators began only 40 s before the moves. A member was killed at the freeze, and another keeper cut off ten minutes later.
 
 1. **No.** Of 319 answers from single keepers, 94% took a second or less, and the longest 6.1 s. Half were not `sure`. Twelve more calls were refused for want of etcd, which a client hides by asking another keeper.
@@ -55,3 +55,22 @@ To save time the hosts froze before the recovery scan had ended, so on 32 keeper
 - **Members do a full share of a keeper's work,** besides feeding the other keepers' mirrors. Spreading keepers evenly over them, and giving them fewer hosts and groups, is the next thing to try for answers 1, 2 and 4.
 - **A keeper can run out of ports.** On 16 keepers 30,000 moves failed and were made again. On the two whose logs we read, nearly all said `bind: address already in use`, on one of them all within the moves' first minute.
   A socket that is bound to a source address takes a port to itself, and those machines had 16,384, where Linux usually has 28,232. `IP_BIND_ADDRESS_NO_PORT` in `rpc.dialTCP` should mend it, and has not been tried. Of 32 keepers, only the one that was cut off lost moves to it.
+
+## The figures
+The swarm ran once on 73 EPYC virtual machines: 32 keepers of 4 cores, and 40,000 real hosts with 600 shelves each, a thousand to 8 cores. Every host had trash, and 1% took 7 s to answer.
+
+| case | figure | aim |
+|---|---|---|
+| All hosts start at once, with one shelf each, on only 16 keepers | All are good after 97 s | 5 min |
+| They bring back a lost catalog of 24 million seats | 13m25s. No seat moved, but up to 14 needless rebuilds ran at once | **missed:** 10 min, and none |
+| 2,000 hosts freeze, and two keepers are lost | 1.2 million shelves have healed after 18m02s, and no other has moved | 30 min |
+| A keeper's peak memory in that storm | 3.6 GiB, or 4.1 with a member's mapped files | 4 GiB |
+| `holdfast status` while shelves move | Median 0.6 s; a tenth took over 1 s, and the longest 2.1 s | **missed:** 1 s |
+| Fetches meanwhile | None of 80,432 failed; p99 0.22 s | none fails |
+| Stores meanwhile | None of 8,089 failed; median 1.5 s, p99 52 s | none fails |
+| Such a storm on 16 keepers, with 300 shelves and 2.7 moves on each host | No slow host's ping was cut off | none |
+
+Etcd's members had no processor to spare in the storm, and twice most keepers waited for them for up to a minute. In so large a storm, `status` may be 90 s old, and often says that it is not `sure`.
+
+**The counts of hosts, groups and seats were the target's, but not those of files or bytes.** Each group had one tiny file, so there were a sixtieth of the proofs and of the index.
+Links had no cap or delay, and a rebuild was made to take 45 s. That these figures hold with 60 million files is extrapolated.
