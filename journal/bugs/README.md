@@ -515,7 +515,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many others remain | **open** |
 | [B1693](b1693-emptied-witnesses-vouch-for-an-old-catalog.md) | if the keepers are restored without `--restored` and most hosts lose their disks, a name has an old version and newer files are `not_found` | fixed |
 | [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) | a keeper that was cut off and replaced gave an old version as the latest, and took writes | fixed |
-| [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | while a large loss among tens of thousands of hosts is repaired, stores can wait for minutes | **partly fixed** |
+| [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | while a large loss among tens of thousands of hosts is repaired, stores can take ten seconds or more | **partly fixed** |
 | [B1703](b1703-a-keeper-ran-out-of-ports.md) | a keeper ran out of ports in a storm | fixed |
 | [B1704](b1704-hosts-and-keepers-may-pass-their-memory.md) | a host that is flooded in every way at once, or a keeper with 60 million files, can use more memory than promised | **partly fixed** |
 | [B1705](b1705-admission-ignores-processors.md) | on machines that were short of processor, a flood of stores was queued, and starved fetches and repair | **partly fixed** |
