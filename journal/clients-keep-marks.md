@@ -22,10 +22,10 @@ A keeper that has caught up, and lacks one of them, gives that client no `not_fo
 | Does a mark make the catalog count a loss? | No | Any stranger could then end `not_found` for everybody. As it is, a mark needs no signature |
 
 ## Cost
-No round trip, and no sync. A call to a keeper is about 100 bytes longer with one mark, by the sizes of the fields. The file is rewritten at most once a second, and when the client closes.
+No round trip, and no sync. A call to a keeper is about 100 bytes longer with one mark, by the sizes of the fields. The file is written before the call returns, which takes about 35 µs. Calls that overlap share a write.
 
 ## What is left
-- A reader that knows nothing, which includes a client that can write no file and has restarted. So may be one that was killed within a second of its store, or lost power.
+- A reader that knows nothing, which includes a client that can write no file and has restarted. So may be one that lost power just after its store.
 - A client that has read a file only while no keeper was sure keeps no mark. One that has read a head keeps the revision after the one that the write was planned from, so a backup from within that one commit passes.
 - A reader's mark can be of another's commit that the witnesses never got. If a change of members then drops that commit unnoticed, the reader's names stop as after a rollback.
 - A stolen keeper's key can stop a client's names until it is revoked, or the `.marks` file is deleted. It can also make a client forget its marks.

@@ -76,7 +76,11 @@ In world A the file was stored, and then every running keeper and host went back
 Each running node has the same disk in both. So has a client that never stored or read the file, one that can write no file at all and has restarted, and one whose disk went back too.
 Together those are all who take part in the answer, so it is the same in both worlds. P17 demands `not_found` in B.
 
-Two kinds of client do differ, and are still not covered:
+A client that was killed within a second of a new mark used to lose it, since the file was written late. It is now written before the call returns (`TestEachMarkIsSavedBeforeItsCallReturns`).
+That takes about 35 µs for each new mark, by overwriting the file. With a rename it took 0.6 to 1.1 ms, on a busy machine.
+
+Two kinds of client could still differ, at a price:
 - One that read the file only while no keeper was sure of its catalog, or from the hosts with no keeper. A mark from such a keeper may be of a stray copy, and would stop that client's names at the true keepers.
-  The client could remember the content IDs instead, which has no bound. That has not been tried.
-- One that was killed within a second of its first new mark, or lost power, since the file is written late and not synced.
+  No keeper has told it yes. It would have to keep every content ID that it has ever read, which is a new store with no bound.
+- One that loses power before its system has written the file out. Its disk has then gone back too, by up to about half a minute.
+  We measured a sync of each mark: 1.9 to 2.9 ms on a fast disk, in series with every commit. That would slow every store of every client, for a power cut that coincides with an undeclared restore of the keepers and most witnesses. It was not kept.

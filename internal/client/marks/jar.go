@@ -3,11 +3,11 @@
 package marks
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
@@ -15,17 +15,14 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// saveAfter is how long a new mark waits to be saved, so that many stores share one write and none waits for it.
-const saveAfter = time.Second
-
 // Jar keeps the marks in memory, and in the first of its files that can be written. It is safe for concurrent use.
 type Jar struct {
 	trust      *identity.Trust
 	configured []rpc.Peer // keepers, which a config may name without a set
 
-	mu    sync.Mutex
-	marks []api.ClientMark // never changed in place
-	timer *time.Timer      // set while a change is unsaved
+	mu      sync.Mutex
+	marks   []api.ClientMark // never changed in place
+	unsaved bool
 
 	saving sync.Mutex
 	paths  []string         // none without a config file
@@ -60,7 +57,7 @@ func (j *Jar) Cookie(to rpc.Peer) any {
 	return api.ClientMarks{Marks: j.marks}
 }
 
-// Receive implements [rpc.Jar].
+// Receive implements [rpc.Jar]. It saves the mark before the call returns, as the process may be killed once it has passed the answer on.
 func (j *Jar) Receive(from rpc.Peer, decode func(any) error) {
 	var given api.NewMark
 	if decode(&given) != nil {
@@ -68,11 +65,9 @@ func (j *Jar) Receive(from rpc.Peer, decode func(any) error) {
 	}
 	given.Mark.Keeper = from.ID
 	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.marks = withMark(without(j.marks, given.Replaces), given.Mark)
-	if len(j.paths) > 0 && j.timer == nil {
-		j.timer = time.AfterFunc(saveAfter, j.Flush)
-	}
+	j.marks, j.unsaved = withMark(without(j.marks, given.Replaces), given.Mark), true
+	j.mu.Unlock()
+	j.save()
 }
 
 func without(marks, others []api.ClientMark) []api.ClientMark {
@@ -90,18 +85,17 @@ func withMark(marks []api.ClientMark, m api.ClientMark) []api.ClientMark {
 	return append(slices.Clone(marks[:min(len(marks), api.MaxClientMarks-1)]), m)
 }
 
-// Flush saves the marks if they have changed, together with those that other processes have saved meanwhile.
-func (j *Jar) Flush() {
+// save writes the marks, together with those that other processes have saved meanwhile. Calls that overlap share a write.
+func (j *Jar) save() {
 	j.saving.Lock()
 	defer j.saving.Unlock()
 	j.mu.Lock()
-	timer := j.timer
-	j.timer = nil
+	unsaved := j.unsaved
+	j.unsaved = false
 	j.mu.Unlock()
-	if timer == nil {
+	if !unsaved {
 		return
 	}
-	timer.Stop()
 	found := j.load()
 	j.mu.Lock()
 	for _, m := range without(found, j.saved) {
@@ -132,8 +126,16 @@ func (j *Jar) load() (marks []api.ClientMark) {
 	return marks[:min(len(marks), api.MaxClientMarks)]
 }
 
-// write does not sync, which would slow every short command. A client that loses the file is like one that has stored nothing.
+// write does not sync, which would slow every store. A client that loses the file is like one that has stored nothing.
 func (j *Jar) write(path string, marks []api.ClientMark) error {
+	data := codec.MustMarshal(savedMarks{j.trust.Network(), marks})
+	// Most marks change only a revision. To overwrite those bytes is far quicker than a rename, and no kill can cut it short.
+	if old, err := os.Lstat(path); err == nil && old.Mode().IsRegular() && old.Size() == int64(len(data)) {
+		if f, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+			_, err = f.Write(data)
+			return errors.Join(err, f.Close())
+		}
+	}
 	if path != j.paths[0] {
 		_ = os.MkdirAll(filepath.Dir(path), 0o700) // The next step fails too.
 	}
@@ -141,11 +143,8 @@ func (j *Jar) write(path string, marks []api.ClientMark) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(codec.MustMarshal(savedMarks{j.trust.Network(), marks}))
-	if closeErr := f.Close(); err == nil {
-		err = closeErr
-	}
-	if err == nil {
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Close()); err == nil {
 		err = os.Rename(f.Name(), path)
 	}
 	if err != nil {

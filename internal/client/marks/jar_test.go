@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -44,21 +42,15 @@ func want(t *testing.T, j *Jar, marks ...api.ClientMark) {
 }
 
 func TestProcessesThatShareAConfigKeepEachOthersMarks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		path := filepath.Join(t.TempDir(), "marks")
-		first, second := open(1, path), open(1, path)
-		give(first, mark(1, 5))
-		give(first, mark(1, 4)) // a reply that came late
-		want(t, open(1, path))
-		time.Sleep(2 * saveAfter)
-		want(t, open(1, path), mark(1, 5))
-		give(second, mark(2, 1))
-		second.Flush()
-		want(t, open(1, path), mark(2, 1), mark(1, 5))
-		give(second, mark(3, 1), mark(2, 1), mark(1, 5))
-		second.Flush()
-		want(t, open(1, path), mark(3, 1))
-	})
+	path := filepath.Join(t.TempDir(), "marks")
+	first, second := open(1, path), open(1, path)
+	give(first, mark(1, 5))
+	give(first, mark(1, 4)) // a reply that came late
+	want(t, open(1, path), mark(1, 5))
+	give(second, mark(2, 1))
+	want(t, open(1, path), mark(2, 1), mark(1, 5))
+	give(second, mark(3, 1), mark(2, 1), mark(1, 5))
+	want(t, open(1, path), mark(3, 1))
 }
 
 func TestAFileThatIsDamagedOrOfAnotherNetworkIsIgnored(t *testing.T) {
@@ -69,7 +61,6 @@ func TestAFileThatIsDamagedOrOfAnotherNetworkIsIgnored(t *testing.T) {
 	j := open(1, path)
 	want(t, j)
 	give(j, mark(1, 1))
-	j.Flush()
 	want(t, open(1, path), mark(1, 1))
 	want(t, open(2, path))
 }
@@ -97,7 +88,6 @@ func TestMarksGoInTheNextFileWhileTheFirstCannotBeWritten(t *testing.T) {
 	}
 	j := open(1, first, next)
 	give(j, mark(1, 1))
-	j.Flush()
 	want(t, open(1, first, next), mark(1, 1))
 
 	if err := os.Remove(first); err != nil {
@@ -105,7 +95,16 @@ func TestMarksGoInTheNextFileWhileTheFirstCannotBeWritten(t *testing.T) {
 	}
 	j = open(1, first, next)
 	give(j, mark(2, 1))
-	j.Flush()
 	want(t, open(1, first), mark(1, 1), mark(2, 1))
 	want(t, open(1, next))
+}
+
+// B55: the process may be killed as soon as it has printed an acknowledgement.
+func TestEachMarkIsSavedBeforeItsCallReturns(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "marks")
+	j := open(1, path)
+	for revision := range int64(300) { // The file grows twice.
+		give(j, mark(1, revision))
+		want(t, open(1, path), mark(1, revision))
+	}
 }

@@ -83,8 +83,5 @@ func (p *Parts) UseConfig(path string, cfg config.Client) error {
 	return p.Core.UseConfig(path, cfg.Invitation)
 }
 
-// Close closes the connections, and saves the marks that have come lately.
-func (p *Parts) Close() {
-	p.Core.Close()
-	p.marks.Flush()
-}
+// Close closes the connections.
+func (p *Parts) Close() { p.Core.Close() }
