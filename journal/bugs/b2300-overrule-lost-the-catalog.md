@@ -1,6 +1,6 @@
 # B2300: `keeper announce --overrule` lost the catalog if the member that was left was behind
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the admin's tools found it. A network had gone from one member to three, and the admin's folder was from before. The first keeper had been down during some stores.
@@ -19,9 +19,12 @@ We did not build a refusal while there is no quorum, since it would leave no way
 
 An old copy now [takes the newest set](../an-old-folder-takes-the-newest-set.md) if most of its members answer, and `--overrule` then changes nothing.
 
-**What is left,** if they do not, or the copy has changes of its own: a set that 0.1.0 signed has no addresses, so its members cannot be kept. Nor can a member whose address one of the folder's keepers has.
+**Three cases were left,** if they do not, or the copy has changes of its own: a set that 0.1.0 signed has no addresses, so its members cannot be kept. Nor can a member whose address one of the folder's keepers has.
 A later model found a third case. If a mistaken overrule has made a removed keeper the lone member, overruling from the right copy loses the catalog, since [B2307](b2307-overrule-brought-back-a-removed-keeper.md)'s fix keeps removed keys out. Files stay readable.
+
+One rule now covers them: an overrule whose set would go on without most of the members that may have the catalog is refused, and changes nothing.
+The admin can hand the catalog over from the other copy first. `--yes` goes on, for when those members are gone or cannot be trusted.
 
 ## Tests
 `TestOverrulingKeepsTheMembersThatMayHaveTheCatalog` in `internal/app/cli`. `TestAnOldFolderRecoversFilesOfALaterCodeOnceTheDeadMembersAreRemoved` in `e2e` has the whole recovery.
-Expected failures: `TestOverrulingKeepsTheMembersOfASetWithoutAddresses` and `TestUndoingAMistakenOverruleKeepsTheCatalog`.
+`TestOverrulingDropsTheMembersOfASetWithoutAddressesOnlyIfTold` and `TestUndoingAMistakenOverruleKeepsTheCatalog` have the refusal. As expected failures they had wanted those members kept, which no set can do.

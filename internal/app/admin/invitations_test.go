@@ -31,7 +31,7 @@ func TestOverrulingAnotherCopyUndoesNoRevocationAndNoClosing(t *testing.T) {
 	})
 
 	old := must(Open(copied))
-	must(0, old.Overrule(t.Context()))
+	must(0, old.Overrule(t.Context(), false))
 	if set := must(Open(copied)).currentSet(); set.Number != 4 || !set.Closed || set.Honours(leaked.ID) {
 		t.Errorf("the new set is %+v", set)
 	}

@@ -138,7 +138,8 @@ func (n *Network) isForeign(newest *identity.Trust) bool {
 
 // Overrule signs this folder's keepers and settings again, under a higher number
 // than any that the keepers know of. The network stays closed if the other copy closed it, keeps that one's sides, with its code if they need it, and what that revoked stays revoked.
-func (n *Network) Overrule(ctx context.Context) error {
+// Unless the admin accepts that, it refuses to go on without most of the members that may have the catalog.
+func (n *Network) Overrule(ctx context.Context, acceptLoss bool) error {
 	newest := n.askForSet(ctx, 1).newest
 	if !n.isForeign(newest) {
 		return nil
@@ -157,6 +158,11 @@ func (n *Network) Overrule(ctx context.Context) error {
 	n.record.Sets = append(n.record.Sets, newest.SignedSet()) // to know its codes and its keepers' keys again
 	n.signAfter(last)
 	ours, theirs := n.currentSet(), newest.Set()
+	if ours.LeavesQuorum(theirs) && !acceptLoss {
+		return usagef("the catalog's last writes may be with members of set %d that this copy cannot keep: it has removed them, or does not know where they are, "+
+			"or has other keepers at their addresses. Without them the catalog may be lost: files stay readable, but not_found ends for good, and names must be resumed. "+
+			"Nothing has changed. Make this copy's keepers the members from the copy that signed that set, or give --yes to go on", theirs.Number)
+	}
 	return n.rewrite(n.record.withPending(func(p *pending) {
 		p.Members = p.Members || !slices.Equal(ours.Keepers[:ours.Members], theirs.Keepers[:theirs.Members])
 	}))

@@ -71,7 +71,7 @@ func TestAnOldCopyOfTheFolderUndoesNoRemovalUnlessItOverrules(t *testing.T) {
 		t.Errorf("a second set 2 gave %v, and the swarm has %+v", err, trust.Set())
 	}
 
-	must(0, old.Overrule(t.Context()))
+	must(0, old.Overrule(t.Context(), false))
 	must(0, old.Announce(t.Context()))
 	if set := trust.Set(); set.Number != 3 || !slices.Contains(set.Keepers, removed) {
 		t.Errorf("after it overruled, the swarm has %+v", set)
@@ -131,7 +131,7 @@ func TestACopyOfTheFolderThatHasSignedItsOwnSetRevokesNoKeeperOfTheOther(t *test
 	if err := old.Revoke(t.Context(), added); rpc.CodeOf(err) != rpc.Usage {
 		t.Errorf("with a second set 2: %v", err)
 	}
-	must(0, old.Overrule(t.Context()))
+	must(0, old.Overrule(t.Context(), false))
 	must(trust.Adopt(old.signedSet()))
 	if err := must(Open(copied)).Revoke(t.Context(), added); rpc.CodeOf(err) != rpc.Conflict {
 		t.Errorf("once it has overruled the other: %v", err)

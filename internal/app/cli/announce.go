@@ -23,11 +23,12 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 	// --overrule lets a stale copy of the network's folder sign again. It is off because it undoes the other copy's changes of
 	// keepers. Turn it on only if that copy is lost, and this one cannot take its set. The gain was not measured. See journal/the-network-signs-a-set.md.
 	overrule := cmd.Flags().Bool("overrule", false, "if this copy of the folder cannot take another's set, replace that set and undo its changes")
+	yes := cmd.Flags().Bool("yes", false, "with --overrule, go on even if that may lose the catalog")
 	withTimeout := addAnnounceTimeout(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, _ []string) error {
 		prepare, known := network.RecallCodes, len(network.Invitation().Keepers)
 		if *overrule {
-			prepare = network.Overrule
+			prepare = func(ctx context.Context) error { return network.Overrule(ctx, *yes) }
 		}
 		if err := prepare(cmd.Context()); err != nil {
 			return err

@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -48,7 +47,7 @@ func TestOverrulingKeepsTheMembersThatMayHaveTheCatalog(t *testing.T) {
 	}
 }
 
-func TestOverrulingKeepsTheMembersOfASetWithoutAddresses(t *testing.T) {
+func TestOverrulingDropsTheMembersOfASetWithoutAddressesOnlyIfTold(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)
 	key, err := config.LoadKey(n.dir)
@@ -58,11 +57,19 @@ func TestOverrulingKeepsTheMembersOfASetWithoutAddresses(t *testing.T) {
 	released.Number, released.Members, released.Keepers = 2, 3, []identity.ID{released.Keepers[0], {2}, {3}}
 	_, err = n.trust.Adopt(identity.SignSet(key, released))
 	n.check(err)
-	var broken error
-	if n.run(n.dir, "keeper announce --overrule"); n.trust.Set().LeavesQuorum(released) {
-		broken = errors.New("two of the three members are not awaited")
+	n.wantOverruleRefused()
+	if n.run(n.dir, "keeper announce --overrule --yes"); !n.trust.Set().LeavesQuorum(released) {
+		t.Errorf("with --yes the swarm has %+v", n.trust.Set())
 	}
-	knownbug.Shows(t, "B2300", broken)
+}
+
+func (n testNetwork) wantOverruleRefused() {
+	n.t.Helper()
+	ours, theirs := n.open(n.dir).SetNumber(), n.trust.Set().Number
+	_, err := runIn(n.t, n.dir, "keeper announce --overrule")
+	if rpc.CodeOf(err) != rpc.Usage || !strings.Contains(err.Error(), "catalog may be lost") || n.open(n.dir).SetNumber() != ours || n.trust.Set().Number != theirs {
+		n.t.Errorf("an overrule that leaves the members out gave %v, and the swarm has set %d", err, n.trust.Set().Number)
+	}
 }
 
 // The older copy makes a removed keeper the lone member, which then has the only catalog.
@@ -82,12 +89,7 @@ func TestUndoingAMistakenOverruleKeepsTheCatalog(t *testing.T) {
 	n.run(n.dir, "keeper members 3")
 	n.run(n.dir, "keeper remove keeper-1")
 	n.run(older, "keeper announce --overrule")
-	mistaken := n.trust.Set()
-	var broken error
-	if n.run(n.dir, "keeper announce --overrule"); n.trust.Set().LeavesQuorum(mistaken) {
-		broken = errors.New("the lone member is not awaited")
-	}
-	knownbug.Shows(t, "B2300", broken)
+	n.wantOverruleRefused()
 }
 
 // B2307.
