@@ -1,6 +1,6 @@
 # B2433: after a change of members, `status` does not always name the keeper that is awaited
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the admin's tools changed the members while some were down, on real processes (P286). `status` named them in 4 to 8 calls of 12. The rest said only that there was no quorum.
@@ -8,11 +8,8 @@ A model that tested the admin's tools changed the members while some were down, 
 ## Cause
 Only the member that would found the quorum asks the former ones, and `status` shows the first keeper's answer that comes.
 
-## Why it is open
-It was found late, and no fix has been tried. To have every member ask would add calls to dead keepers to the loop that times a founding.
+## Fix
+The founder names those keepers in the status that the other members already poll, and they repeat it. No call is added.
 
 ## Tests
-Expected failure: `TestEveryNewMemberNamesTheFormerOneThatIsAwaited` in `catalog/quorum`.
-
-## Known issue
-Run `status` again, or look for "waiting for former members" in the members' logs.
+`TestEveryNewMemberNamesTheFormerOneThatIsAwaited` in `catalog/quorum`.

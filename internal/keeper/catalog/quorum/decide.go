@@ -15,6 +15,8 @@ type status struct {
 	Nonce uint64 `cbor:"3,keyasint"` // names this spell of idleness, in which the disk does not change
 	Log   logEnd `cbor:"4,keyasint"`
 	Term  uint64 `cbor:"5,keyasint"` // the highest that its disk has seen
+	// Awaits names the former members without which it, the founder, can found no cluster.
+	Awaits string `cbor:"11,keyasint,omitempty"`
 
 	// Otherwise:
 	Cluster uint64   `cbor:"6,keyasint"`

@@ -82,37 +82,41 @@ func (n *Node) withFormer(ctx context.Context, members view) (keepers []rpc.Peer
 }
 
 // allowForFormer turns a verdict to found into what must be done first, if anything. The view is of keepers, members first.
-func (n *Node) allowForFormer(founding verdict, keepers []rpc.Peer, v view) (verdict, error) {
+func (n *Node) allowForFormer(founding verdict, keepers []rpc.Peer, v view) (_ verdict, awaited string) {
 	for _, f := range n.cfg.Former {
 		if addrs := f.unheard(keepers, v); len(addrs) > 0 && !n.cfg.Restored {
-			return verdict{}, fmt.Errorf("the members have changed, and the catalog's last writes may be with %s: start those keepers, or if they run, copy their keeper.toml again and restart them. "+
-				"If one is gone for good, take it out with `holdfast keeper remove`", strings.Join(addrs, " or "))
+			return verdict{}, strings.Join(addrs, " or ")
 		}
 	}
 	if v.count(func(s status) bool { return s.Phase == idle }) < len(v) {
 		founding.haste = patiently
 	}
 	if best := v.best(); best != n.index {
-		return verdict{step: inherit, from: best}, nil
+		return verdict{step: inherit, from: best}, ""
 	}
-	return founding, nil
+	return founding, ""
 }
 
-// noteWait records why this member may not found a cluster, or that it may.
-func (n *Node) noteWait(why error) {
-	if why != nil && fmt.Sprint(n.waiting) != why.Error() {
-		n.log.Warn("waiting for former members", "why", why)
-	}
+// noteWait records the addresses of the former members that are awaited, if any.
+func (n *Node) noteWait(awaited string) {
+	changed := n.awaited != awaited
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.waiting = why
+	n.awaited = awaited
+	n.mu.Unlock()
+	if changed && awaited != "" {
+		n.log.Warn("waiting for former members", "why", n.Waiting())
+	}
 }
 
-// Waiting returns an error that names the former members without which this one can found no cluster, or nil.
+// Waiting returns an error that names the former members without which no cluster can be founded, or nil.
 func (n *Node) Waiting() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.waiting
+	if n.awaited == "" {
+		return nil
+	}
+	return fmt.Errorf("the members have changed, and the catalog's last writes may be with %s: start those keepers, or if they run, copy their keeper.toml again and restart them. "+
+		"If one is gone for good, take it out with `holdfast keeper remove`", n.awaited)
 }
 
 // inherit replaces our disk with a former member's better one, and leaves us idle.

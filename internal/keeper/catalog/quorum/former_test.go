@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
@@ -94,14 +93,12 @@ func TestEveryNewMemberNamesTheFormerOneThatIsAwaited(t *testing.T) {
 	c := newChanging(t, 3, 1)
 	c.setMembers(3)
 	c.startEarly(1, 2)
-	var silent error
 	for range 20 {
 		if time.Sleep(quorumtest.Deadline.Retry()); c.Nodes[1].Waiting() == nil || c.Nodes[2].Waiting() == nil {
-			silent = errors.New("a member does not say whom it waits for")
+			t.Error("a member does not say whom it waits for")
 			break
 		}
 	}
-	knownbug.Shows(t, "B2433", silent)
 }
 
 func TestMembersThatReturnDoNotGoOnFromTheirOldDisks(t *testing.T) {

@@ -36,7 +36,7 @@ type Node struct {
 	status     status
 	server     *server     // nil unless we are in a cluster
 	invitation *invitation // nil unless we are the founder of its cluster, or a former member
-	waiting    error       // see [Node.Waiting]
+	awaited    string      // see [Node.Waiting]
 }
 
 // New returns the node of a keeper that is one of cfg.Members, or was a member.
@@ -119,12 +119,14 @@ func (n *Node) step(ctx context.Context, last *lastVerdict) error {
 			"keeper", n.cfg.Members[i].Peer.ID.Short())
 	}
 	v, keepers := view.decide(n.index), n.cfg.peers()
-	var why error
-	if v.step == found {
+	var awaited string
+	if founder := view.best(); v.step == found {
 		keepers, view = n.withFormer(ctx, view)
-		v, why = n.allowForFormer(v, keepers, view)
+		v, awaited = n.allowForFormer(v, keepers, view)
+	} else if founder >= 0 && founder != n.index { // Only the founder calls former members, and status may ask any keeper.
+		awaited = view[founder].Awaits
 	}
-	if n.noteWait(why); last.hasStood(v, n.cfg) && ctx.Err() == nil {
+	if n.noteWait(awaited); last.hasStood(v, n.cfg) && ctx.Err() == nil {
 		*last = lastVerdict{}
 		if err := n.act(ctx, v, keepers[v.from], view); errors.Is(err, errTwin) {
 			return err
@@ -262,7 +264,7 @@ func (n *Node) report() status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := n.status
-	s.MembersHash, s.Process, s.Invited = n.cfg.membersHash(), n.process, n.invitation.nonces()
+	s.MembersHash, s.Process, s.Invited, s.Awaits = n.cfg.membersHash(), n.process, n.invitation.nonces(), n.awaited
 	if n.server == nil {
 		return s
 	}
