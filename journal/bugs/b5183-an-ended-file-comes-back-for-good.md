@@ -1,6 +1,6 @@
 # B5183: after a lost catalog, one old piece of an expired file can come back for good, and keep its host from leaving
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the admin's commands found it on real processes, in three runs of three. One holder of a temporary file was away while its group was sealed, and handed its shelf over on its return. The term ended, and the keepers were restored.
@@ -9,10 +9,16 @@ A sealed shelf did the same if its keeper's key had been revoked.
 
 ## Cause
 That shelf lies in the trash for longer than those that end with the term. With no list that stands, `recoverGroup` (`keeper/recovery/shelves.go`) makes a record with no term, so expiry never looks at it.
-The slot is then kept as the last of a forgotten file. Unlike in [B581](b581-a-failed-store-after-a-lost-catalog.md), its own header says that it has a term. No fix has been tried.
+The slot is then kept as the last of a forgotten file. Unlike in [B581](b581-a-failed-store-after-a-lost-catalog.md), its own header says that it has a term.
+
+## Fix
+A group that lists no file, and may be from lost history, takes the term that a shelf of it shows (`Catalog.RecoverTerm`). It then ends like any other, a whole term later.
+That is one host's word. So a shelf that shows a longer term replaces it, and voids an end that has come meanwhile. An end never hides a permanent slot.
+
+A guest's shelf under a revoked label still makes no record, and so cannot end: that is [B381](b381-a-revoked-label-keeps-a-host-from-leaving.md).
+
+## Cost
+One write for such a group. A lying holder can put the end of its slots off.
 
 ## Tests
-Expected failure: `TestAnEndedFileDoesNotComeBackForGoodAfterALostCatalog` in `internal/keeper/tests/terms`.
-
-## Known issue
-No data is lost. The host's owner can move that shelf's file out of the folder, as for B581.
+`TestAnEndedFileDoesNotComeBackForGoodAfterALostCatalog` and `TestAShorterTermThatOneHostHasShownEndsNoFile` in `internal/keeper/tests/terms`. It has not been rerun on real processes.

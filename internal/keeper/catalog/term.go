@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/shelves"
 )
 
@@ -132,6 +133,19 @@ func (c *Catalog) Reopen(ctx context.Context, id group.ID) error {
 		return nil
 	})
 	return err
+}
+
+// RecoverTerm has a group that lists no file last for at least a term, which one of its shelves has shown. That is only a host's word,
+// so a longer term replaces it, and voids an end that has come meanwhile.
+func (c *Catalog) RecoverTerm(ctx context.Context, id group.ID, term settings.Term) (*group.Record, error) {
+	return c.rewrite(ctx, id, func(_ *txn, old, rec *group.Record) error {
+		if list, _ := c.Places(id); len(list) > 0 || old.Contents.Files > 0 || old.Term.IsTemporary() && old.Term.Covers(term) {
+			return errDone
+		}
+		rec.Term, rec.Ended = term, nil
+		c.noteList(rec, nil)
+		return nil
+	})
 }
 
 // deleteGroup leaves a gap among the groups, which the next new one fills.

@@ -79,6 +79,9 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding, 
 	if err == nil {
 		rec, err = s.restoreChooser(ctx, rec, *e.Shelf)
 	}
+	if term := e.Shelf.Kept().Term(); err == nil && term.IsTemporary() && rec.Contents.Files == 0 && !s.isOwned(rec) && s.Catalog.Generation().ForgotSince(e.Shelf.Label.Mark) {
+		rec, err = s.Catalog.RecoverTerm(ctx, id, term) // Or its slots would be kept for good, as the last of a forgotten file.
+	}
 	if err != nil {
 		return finding{}, err
 	}
