@@ -31,6 +31,8 @@ type Tally struct {
 	BehindMS int64 `cbor:"7,keyasint,omitempty"`
 	// Clock is the catalog's at Complete. With it, a catalog that is lost can work out its hosts' ages from their labels.
 	Clock Instant `cbor:"8,keyasint,omitempty"`
+	// Invitations is how many have had hosts, under a set that is silent on sides. It is zero if that is not known.
+	Invitations int `cbor:"9,keyasint,omitempty"`
 }
 
 // Purpose implements [identity.Statement].

@@ -92,6 +92,17 @@ func (g Generation) DrawTally(now group.Mark, clock group.Instant, seats map[ide
 	return tally
 }
 
+// Invitations returns how many invitations have had hosts, given how many the catalog has records of. After a loss
+// only the wait's tally can tell, and the result is zero if that does not.
+func (g Generation) Invitations(recorded int) int {
+	if !g.WasLost() {
+		return recorded
+	} else if tallied := g.r.Wait.Tally.Invitations; tallied > 0 {
+		return max(tallied, recorded)
+	}
+	return 0
+}
+
 // AgeBy returns how old a label's host was at the wait's tally, which may be of a lost catalog. It is zero if that cannot be told.
 func (g Generation) AgeBy(label group.Label) time.Duration {
 	// A later label may be by the clock of a later catalog, which began afresh.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -10,7 +12,23 @@ import (
 // Tally returns the hosts that the catalog would have to hear, if it were lost now.
 func (c *Catalog) Tally() group.Tally {
 	now := c.Mark()
-	return c.Generation().DrawTally(now, c.TallyClock(), c.SeatsByHost(), c.Totals().Seats)
+	g := c.Generation()
+	tally := g.DrawTally(now, c.TallyClock(), c.SeatsByHost(), c.Totals().Seats)
+	if trust := c.opts.Trust; trust != nil && trust.Set().SilentOnSides() && !tally.IsZero() {
+		tally.Invitations = g.Invitations(c.countInvitations(trust))
+	}
+	return tally
+}
+
+// countInvitations returns how many of those in force have a host's record.
+func (c *Catalog) countInvitations(trust *identity.Trust) int {
+	seen := map[identity.InvitationID]bool{}
+	for _, h := range read(c, func(s *state) []Host { return slices.Collect(maps.Values(s.hosts)) }) {
+		if trust.Invited(h.Peer.ID, h.Voucher) {
+			seen[h.Voucher.Peek().ID()] = true
+		}
+	}
+	return len(seen)
 }
 
 // SeatsByHost leaves out the groups that have no files, which any offer can open.

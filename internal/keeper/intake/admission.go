@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/forecast"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -19,7 +20,7 @@ func (s *Service) Refusal(v *view.View) error {
 	if v.Swarm.AwaitsSides(s.CodeForNewFiles()) {
 		return s.busy(fmt.Sprintf("%d invitations have had hosts, and the admin has yet to sign whether sides keep each from taking a file: "+
 			"see `holdfast invitation sides`", v.Swarm.UnsignedInvitations))
-	} else if v.Unsigned && v.Generation.WasLost() {
+	} else if count := v.Generation.Invitations(0); v.Unsigned && v.Generation.WasLost() && (count == 0 || placement.WasLimited(s.CodeForNewFiles(), count)) {
 		return s.busy("the catalog may have lost count of the invitations, and the admin has yet to sign whether sides keep each from taking a file: " +
 			"see `holdfast invitation sides`")
 	}

@@ -44,6 +44,7 @@ func (s *Service) signTally(v *view.View) {
 	tally := s.Catalog.Tally()
 	moved := max(tally.Holders.Moved(t.tally.Holders), tally.Later.Moved(t.tally.Later), tally.Witnesses.Moved(t.tally.Witnesses))
 	canWait := moved == 0 && tally.Clock <= t.tally.Clock || moved < smallChange && s.SteadyTime()-t.signedAt < s.Deadline.NewsInterval()
+	canWait = canWait && tally.Invitations == t.tally.Invitations
 	if t.counted = s.SteadyTime(); tally.IsZero() || current && canWait {
 		return
 	}

@@ -2,7 +2,6 @@ package members_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -188,11 +187,9 @@ func TestAnUpgradedNetworkWithOneInvitationStoresAfterALostCatalog(t *testing.T)
 		s.LoseCatalog()
 		s.AwaitWhole(f)
 		time.Sleep(2 * time.Duration(s.Deadline))
-		var refused error
 		if status := s.AnyStatus(); !status.Storing {
-			refused = fmt.Errorf("no store is taken: %q", status.Warnings)
+			t.Errorf("no store is taken: %q", status.Warnings)
 		}
-		knownbug.Shows(t, "B3000", refused)
 
 		s.SignSides(2)
 		s.AwaitStatus("stores to be taken", func(r api.SwarmReport) bool { return r.Storing })
