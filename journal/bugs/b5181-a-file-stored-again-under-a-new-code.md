@@ -1,6 +1,6 @@
-# B5181: a lost file that is stored again after a change of code still counts as unreadable, and its last old host cannot leave
+# B5181: the last old host of a lost file that was stored again under a new code cannot leave
 
-Status: open. Effect: requests.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the admin's commands found it on real processes, in two runs of two. After `holdfast code`, an older file lost over n−k hosts, and its operator stored it again, as the runbook advises.
@@ -9,10 +9,21 @@ A model that tested the admin's commands found it on real processes, in two runs
 ## Cause
 The new copy has another entry and root. `CopySearch.Replaced` and `otherCopies` (`keeper/repair/copies.go`) match only the same entry, so the old copy is neither rebuilt nor counted as replaced.
 
-The content ID alone cannot be trusted, since anyone can store a false file under it. A keeper would have to read the new copy first. No fix has been tried.
+The content ID alone cannot be trusted, since anyone can store a false file under it.
+
+## Fix
+A whole copy under another code counts as a replacement once a keeper has read it, and marked it as genuine (`HasWholeCopy` in `intake/recode.go`). That is the reading that contested IDs already get.
+`status`, the dashboard and the alerts then leave the old copy out. Nothing is dropped, and it counts as lost again as soon as the new copy is not whole.
+
+## Cost
+A keeper reads each such file once, at 50 Mbit/s.
+
+## What is left
+A host's account still counts the old shelf as stranded, so `host leave` does not end.
 
 ## Tests
-Expected failure: `TestALostFileThatIsStoredAgainUnderANewCodeNoLongerCountsAsLost` in `internal/keeper/tests/store`.
+`TestALostFileThatIsStoredAgainUnderANewCodeNoLongerCountsAsLost` and `TestAFalseCopyUnderANewCodeDoesNotHideALostFile` in `internal/keeper/tests/store`.
+Expected failure: `TestTheLastHolderOfAFileThatIsStoredAgainUnderANewCodeMayLeave`.
 
 ## Known issue
-The file is safe if `holdfast verify` passes. The false alert can hide a true one.
+If `holdfast verify` passes for the files, the volunteer can switch off.

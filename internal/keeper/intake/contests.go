@@ -114,9 +114,14 @@ func (s *Service) noteStored(operator identity.ID, entry slot.Entry) {
 	if !contested(s.Catalog.Find(entry.CID)) || s.wasRead(entry) {
 		return
 	}
+	s.queueToRead(operator, s.CopiesOf(entry, operator)...)
+}
+
+// queueToRead has some copies read, after those that an operator has waiting.
+func (s *Service) queueToRead(operator identity.ID, copies ...catalog.Found) {
 	r := &s.contests
 	r.mu.Lock()
-	for _, c := range s.CopiesOf(entry, operator) {
+	for _, c := range copies {
 		if queue := r.queues[operator]; len(queue) < maxQueued && !slices.Contains(queue, c) {
 			r.queues[operator] = append(queue, c)
 		}

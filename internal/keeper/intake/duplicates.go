@@ -22,10 +22,12 @@ import (
 // for this one. And it leaves out those whose hosts another operator had a say in,
 // those that hosts may have added to a group of their choice, and those that have less than their whole term left.
 func (s *Service) CopiesOf(entry slot.Entry, operator identity.ID) []catalog.Found {
-	return slices.DeleteFunc(s.Catalog.Find(entry.CID), func(f catalog.Found) bool {
-		rec, ok := s.Catalog.Group(f.Group)
-		return f.Place.Entry != entry || ok && (rec.ChosenBy != nil && *rec.ChosenBy != operator || rec.IsPartial(f.Place.Offset) || !s.mayCountOn(rec, entry.Term))
-	})
+	return slices.DeleteFunc(s.Catalog.Find(entry.CID), func(f catalog.Found) bool { return f.Place.Entry != entry || !s.mayShareCopy(f, operator) })
+}
+
+func (s *Service) mayShareCopy(c catalog.Found, operator identity.ID) bool {
+	rec, ok := s.Catalog.Group(c.Group)
+	return !ok || (rec.ChosenBy == nil || *rec.ChosenBy == operator) && !rec.IsPartial(c.Place.Offset) && s.mayCountOn(rec, c.Place.Entry.Term)
 }
 
 // findDuplicates marks the offered files that have a whole copy as stored, and says where
@@ -49,7 +51,7 @@ func (s *Service) findDuplicates(ctx context.Context, req api.OfferRequest, file
 func (s *Service) checkCopies(ctx context.Context, req api.OfferRequest, files []*offeredFile, nth int) []api.Copy {
 	places := map[group.ID]group.List{}
 	for _, f := range files {
-		if c := f.copies[nth]; s.SeemsWhole(c) {
+		if c := f.copies[nth]; s.mayBeWhole(c) {
 			places[c.Group] = append(places[c.Group], c.Place)
 		}
 	}
@@ -77,6 +79,18 @@ func (s *Service) SeemsWhole(c catalog.Found) bool {
 	return ok && s.seemsWhole(rec, c.Place)
 }
 
+// mayBeWhole is [Service.SeemsWhole] for a caller that has the copy proved if any of its seats is unproved.
+func (s *Service) mayBeWhole(c catalog.Found) bool {
+	rec, ok := s.Catalog.Group(c.Group)
+	return ok && s.seemsWhole(asIfProved(rec), c.Place)
+}
+
+func asIfProved(rec *group.Record) *group.Record {
+	proved := *rec
+	proved.Unproved = nil
+	return &proved
+}
+
 func (s *Service) seemsWhole(rec *group.Record, place group.Place) bool {
 	v := s.View()
 	return !v.HasStandIn(rec) && seats.HoldAll(rec, place.Offset, func(num group.HostNum) seats.Holder {
@@ -92,10 +106,10 @@ func (s *Service) seemsWhole(rec *group.Record, place group.Place) bool {
 // was refused, and those join the list. So its encoding is checked too, unless that has been done.
 func (s *Service) wholeCopy(ctx context.Context, id group.ID, places group.List, req api.OfferRequest) (api.Copy, bool) {
 	rec, ok := s.Catalog.Group(id)
-	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return !s.seemsWhole(rec, p) }) {
+	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return !s.seemsWhole(asIfProved(rec), p) }) {
 		return api.Copy{}, false
 	}
-	if unchecked := !s.encodingChecked(rec, places); !req.SkipProof || unchecked {
+	if unchecked := !s.encodingChecked(rec, places); !req.SkipProof || unchecked || rec.Unproved.Count() > 0 {
 		if failed, mismatch := s.proveFiles(ctx, rec, places, unchecked, s.patienceForCopy(rec, places, req)); failed != nil || mismatch != nil {
 			return api.Copy{}, false
 		}

@@ -38,10 +38,32 @@ func (s *Service) codeOfWholeCopy(set identity.Set, operator identity.ID, e slot
 	}
 	for _, c := range s.Catalog.Find(e.CID) {
 		other := c.Place.Entry
-		alike := other.Kind == e.Kind && other.Param == e.Param && other.Size == e.Size && other.Term == e.Term
-		if alike && other.Code != set.Code && set.HasHadCode(other.Code) && s.SeemsWhole(c) && slices.Contains(s.CopiesOf(other, operator), c) {
+		if isRecoded(other, e) && set.HasHadCode(other.Code) && s.mayBeWhole(c) && s.mayShareCopy(c, operator) {
 			return other.Code
 		}
 	}
 	return set.Code
+}
+
+// isRecoded reports whether two entries of one content ID claim to be the same file under different codes.
+func isRecoded(a, b slot.Entry) bool {
+	return a.Code != b.Code && a.Kind == b.Kind && a.Param == b.Param && a.Size == b.Size && a.Term == b.Term
+}
+
+// HasWholeCopy reports whether any operator could count on a whole copy of a file, and how many index rows it has read. Anyone can
+// store a false file under a content ID, so a copy under another code counts only once a keeper has read it. This has that done.
+func (s *Service) HasWholeCopy(e slot.Entry) (_ bool, rows int) {
+	all := s.Catalog.Find(e.CID)
+	genuine := s.genuineAmong(all)
+	for _, c := range all {
+		other := c.Place.Entry
+		if other != e && !isRecoded(other, e) || !s.mayShareCopy(c, identity.ID{}) || !s.SeemsWhole(c) {
+			continue
+		} else if other == e || slices.Contains(genuine, other) {
+			return true, len(all)
+		} else if s.contests.refuted.Get(other).IsZero() {
+			s.queueToRead(identity.ID{}, c)
+		}
+	}
+	return false, len(all)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -44,9 +43,8 @@ func (s *CopySearch) Replaced(rec *group.Record, needs []seats.Need) map[int64]b
 	replaced := map[int64]bool{}
 	for _, p := range seats.LostFiles(rec, list, needs) {
 		if _, seen := s.whole[p.Entry]; !seen && s.rows < maxRowsRead {
-			// They have the same root, since anyone can store a false file under a content ID.
-			copies := s.intake.CopiesOf(p.Entry, identity.ID{})
-			s.whole[p.Entry], s.rows = slices.ContainsFunc(copies, s.intake.SeemsWhole), s.rows+1+len(copies)
+			whole, rows := s.intake.HasWholeCopy(p.Entry)
+			s.whole[p.Entry], s.rows = whole, s.rows+1+rows
 		}
 		if s.whole[p.Entry] {
 			replaced[p.Offset] = true

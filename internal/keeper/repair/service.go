@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
@@ -60,8 +58,7 @@ type Fitness interface{ CheckLinks(context.Context) error }
 
 // Intake knows a file's other copies.
 type Intake interface {
-	CopiesOf(entry slot.Entry, operator identity.ID) []catalog.Found
-	SeemsWhole(catalog.Found) bool
+	HasWholeCopy(slot.Entry) (_ bool, rows int)
 }
 
 // New returns the service. It starts nothing.

@@ -1,11 +1,9 @@
 package recovery_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
@@ -26,10 +24,8 @@ func TestAFileWhoseSeatsAwaitTheirFirstProofsIsNotStoredAgain(t *testing.T) {
 		})
 		s.AwaitStatus("the seats to be unproved", func(r api.SwarmReport) bool { return r.SeatsUnproved > 0 })
 		s.PutAgain(f)
-		var twice error
 		if copies := len(s.Whereabouts(f).Locations); copies > 1 {
-			twice = fmt.Errorf("the file has %d copies", copies)
+			t.Errorf("the file has %d copies", copies)
 		}
-		knownbug.Shows(t, "B2682", twice)
 	})
 }
