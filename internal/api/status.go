@@ -97,6 +97,8 @@ type SwarmReport struct {
 	WrongSums     int64    `json:"wrong_sums,omitempty" cbor:"762,keyasint,omitempty"`          // likewise a running total; an honest host sends none
 	FalseFiles    int      `json:"false_files,omitempty" cbor:"763,keyasint,omitempty"`         // whose bytes were found not to have their IDs when they were read for tags
 	KeepersNeeded int      `json:"more_keepers_needed,omitempty" cbor:"764,keyasint,omitempty"` // under sums, to catch up with the proofs
+	// FilesToTag leaves out the files of open groups, which keep TaggedShare under 1 while stores go on. It is nil until they have been counted.
+	FilesToTag *int64 `json:"files_to_tag,omitempty" cbor:"765,keyasint,omitempty"`
 
 	SlotsWrittenOff int64 `json:"slots_written_off" cbor:"37,keyasint"` // wrongly encoded, and so not rebuilt
 	CopiesRetired   int64 `json:"copies_retired" cbor:"38,keyasint"`    // lost copies of files that are whole elsewhere now; no other count has them

@@ -50,6 +50,9 @@ func (s *Service) Report(v *view.View, r *api.SwarmReport, newsOf func(identity.
 	if !s.Self.Trust().Set().UsesSums() {
 		return
 	}
+	if found := s.surveyed.Load(); found != nil && found.epoch == s.Self.Trust().Set().Epoch.ID {
+		r.FilesToTag = new(found.all - found.done)
+	}
 	var checkedPerHour int64
 	for _, keeper := range v.Keepers {
 		news := s.SumsNews()

@@ -25,7 +25,7 @@ type survey struct {
 	epoch identity.EpochID
 	next  time.Time
 
-	all, done  int64 // files, and those in groups that need no more reading in this epoch
+	all, done  int64 // files of sealed groups, and those in groups that need no more reading in this epoch
 	falseFiles int
 	example    group.Spot // of those
 }

@@ -428,7 +428,7 @@ func TestOldSumsAreOnlyHints(t *testing.T) {
 			status := s.AnyStatus()
 			if got := report.Slots[2]; erased != (got.State == "lost" || got.Host != s.holders[2].Self.ID() || got.LastProof.After(began)) || !erased && got.State != "suspect" {
 				t.Errorf("the slot is %s, and was last proved %v after its challenge", got.State, got.LastProof.Sub(began))
-			} else if status.ProofsSummed != summed || *status.TaggedShare != 0 || !rig.Warns(status, "lacks the secret") {
+			} else if status.ProofsSummed != summed || *status.TaggedShare != 0 || status.FilesToTag != nil && *status.FilesToTag == 0 || !rig.Warns(status, "lacks the secret") {
 				t.Errorf("%d more slots count as summed, %v are tagged, and status warns %q", status.ProofsSummed-summed, *status.TaggedShare, status.Warnings)
 			}
 		})
