@@ -2,14 +2,12 @@ package lookup
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -22,12 +20,10 @@ const (
 	slotsOfHost = 4
 )
 
-// askHosts returns where hosts say that they have some files, if the catalog has forgotten shelves and takes no writes.
+// askHosts returns where hosts say that they have some files, if the catalog takes no writes. It may be old, and could not record that.
 // A look-up costs a call to each host whose shelves are not on record, so only one at a time does this.
 func (s *Service) askHosts(ctx context.Context, v *view.View, cids []slot.ContentID) map[slot.ContentID][]api.Location {
-	if len(cids) == 0 {
-		return nil
-	} else if err := s.Catalog.WriteError(); err == nil || !errors.Is(err, catalog.ErrFull) && !v.Generation.WentBack() {
+	if len(cids) == 0 || s.Catalog.WriteError() == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout()/2)

@@ -158,16 +158,19 @@ func (s *Service) noteRevoked(from rpc.Caller, req api.JoinRequest) {
 	}
 }
 
-// followForReaders calls back a host that has changed its address while this keeper cannot write, since reads go on.
+// followForReaders calls back a host that is unknown or has changed its address while this keeper cannot write, since reads go on.
 // It refuses nobody: this catalog may be old, and the host must go on to ask the other keepers.
 func (s *Service) followForReaders(from rpc.Caller, req api.JoinRequest) {
 	known, enrolled := s.Catalog.HostByID(from.ID)
-	if !enrolled || known.Standing == api.Banned || s.table.readersPeer(known).Addr == req.Addr {
+	if enrolled && (known.Standing == api.Banned || s.table.readersPeer(known).Addr == req.Addr) || !enrolled && s.stillUnrecorded(from.ID, req.Addr) {
 		return
 	}
 	if end, err := s.beginJoin(from, req.Addr, known); err == nil {
 		defer end()
-		_, _ = s.callBack(from, req, known)
+		if called, err := s.callBack(from, req, known); err == nil && !enrolled {
+			s.trust.HearSet(called.reply.Set, called.reply.Overruled...)
+			s.noteRecorded(called.peer, false)
+		}
 	}
 }
 

@@ -32,6 +32,18 @@ func (s *Service) noteRecorded(host rpc.Peer, recorded bool) {
 	}
 }
 
+// stillUnrecorded reports whether a host that tries to join again is noted at that address, and so needs no further call back.
+func (s *Service) stillUnrecorded(id identity.ID, addr string) bool {
+	u := &s.unrecorded
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	noted := u.hosts[id].Addr == addr
+	if noted {
+		u.last = time.Now()
+	}
+	return noted
+}
+
 // Unrecorded returns the hosts that are trying to join, and would have if the catalog took writes.
 func (s *Service) Unrecorded() []rpc.Peer {
 	u := &s.unrecorded

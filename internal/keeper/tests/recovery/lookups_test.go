@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -46,13 +45,13 @@ func TestALostCatalogWithNoQuorumStillSaysWhereAFileIs(t *testing.T) {
 func TestACatalogThatIsNotKnownToBeLostSaysWhereAFileIsWithNoQuorum(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewStored(t)
-		knownbug.Shows(t, "B2460", s.ReadWithNoCatalogOrQuorum(s.Hosts, 0))
+		s.Must(s.ReadWithNoCatalogOrQuorum(s.Hosts, 0))
 	})
 }
 
 func TestALostCatalogFindsAFileOnHostsThatReturnAfterItsSessionHasEnded(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewStored(t)
-		knownbug.Shows(t, "B2460", s.ReadWithNoCatalogOrQuorum(s.Holders, time.Duration(s.Deadline)))
+		s.Must(s.ReadWithNoCatalogOrQuorum(s.Holders, time.Duration(s.Deadline)))
 	})
 }
