@@ -80,12 +80,15 @@ func New(cfg Config) (_ *Keeper, err error) {
 // Run serves on l until ctx ends, and returns once all its work has stopped.
 // It may be called once.
 //
-// A keeper that conflicts with the newest set leaves etcd, which ends its session and its work. If it can follow that set, Run
-// returns a [MembersChangedError]. If not, it still says where files are, hands that set on, and tells status why it has stopped.
+// A keeper that conflicts with the newest set leaves etcd, which ends its session and its work. Once it can follow the newest, Run
+// returns a [MembersChangedError]. Until then it still says where files are, hands that set on, and tells status why it has stopped.
 func (keeper *Keeper) Run(ctx context.Context, l net.Listener) error {
 	cfg := &keeper.cfg
 	var k *services // made before the catalog runs and the server listens
-	server := rpc.NewServer(cfg.Self, rpc.ServerOptions{Log: cfg.Log, MaxConns: cfg.Connections(maxCallers), MoreConns: func() int { return k.node.FurtherCallers() }})
+	server := rpc.NewServer(cfg.Self, rpc.ServerOptions{
+		Log: cfg.Log, MaxConns: cfg.Connections(maxCallers), MoreConns: func() int { return k.node.FurtherCallers() },
+		OnTooOld: func(path string, from rpc.Caller, theirs rpc.Protocol) { k.members.NoteTooOld(path, from, theirs) },
+	})
 	etcd, err := keeper.connectEtcd(server)
 	if err != nil {
 		return err
@@ -117,10 +120,13 @@ func (keeper *Keeper) Run(ctx context.Context, l net.Listener) error {
 		k.trust.AwaitConflict(ctx)
 		leave()
 		// The others take one of these to stop writing, and may be removed before they hand that on.
-		if pause.For(ctx, 2*n.Deadline.Retry()); ctx.Err() != nil {
-			return nil
+		for pause.For(ctx, 2*n.Deadline.Retry()) {
+			stopVoting()
+			if err := n.MembersChanged(); err != nil {
+				return err
+			}
 		}
-		return n.MembersChanged()
+		return nil
 	})
 	if etcd.quorum != nil {
 		g.Go(func() error { return etcd.quorum.Run(voting) })

@@ -50,6 +50,8 @@ type ServerOptions struct {
 	// StallTimeout says how long a request's body may stall, if that is to be less
 	// than the usual two minutes.
 	StallTimeout func() time.Duration
+	// OnTooOld is told of each call that is refused because its caller's program is too old.
+	OnTooOld func(path string, from Caller, theirs Protocol)
 }
 
 // Caller is who made a call.
@@ -165,6 +167,11 @@ func (s *Server) dispatch(x *exchange) error {
 		x.abort()
 	}
 	if theirs := protocolOf(x.request.Header); theirs.Check() != nil {
+		if s.opts.OnTooOld != nil {
+			if caller, err := x.accepted.identify(s.self.Trust(), x.request.TLS); err == nil {
+				s.opts.OnTooOld(x.request.URL.Path, caller, theirs)
+			}
+		}
 		return refuseAsTooOld(theirs)
 	}
 	found, _ := s.handlers.Load(x.request.URL.Path)

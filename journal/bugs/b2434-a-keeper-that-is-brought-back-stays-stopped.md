@@ -1,6 +1,6 @@
 # B2434: a removed keeper that still runs must be restarted if `--overrule` brings it back
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the admin's tools found it on real processes, in two runs of two. The overrule exited 0. That keeper was the only member, so there was no quorum until it was restarted.
@@ -8,12 +8,9 @@ A model that tested the admin's tools found it on real processes, in two runs of
 ## Cause
 A keeper that has stopped its work asks only once whether it could run under the newest set (`Keeper.Run`).
 
-## Why it is open
-An old copy now [takes the newest set](../an-old-folder-takes-the-newest-set.md), so this needs an overrule while most members are down, or from a copy with changes of its own.
-To go on asking is a small change, and has not been made. Such an overrule may be a mistake, and the keeper would then take the catalog over at once. To undo that loses the catalog ([B2300](b2300-overrule-lost-the-catalog.md)), which should be mended first.
+## Fix
+It goes on asking, and starts again by itself once it can follow the newest set.
+Such an overrule may be a mistake, and the keeper now takes the catalog over at once. So this waited for [B2300](b2300-overrule-lost-the-catalog.md): an overrule that would undo it and lose the catalog is refused.
 
 ## Tests
-Expected failure: `TestARemovedKeeperThatStillRunsWorksOnceASetBringsItBack` in `internal/keeper/tests/keys`.
-
-## Known issue
-Restart that keeper.
+`TestARemovedKeeperThatStillRunsWorksOnceASetBringsItBack` in `internal/keeper/tests/keys`. Its rig makes no keeper again, so the test now wants the error on which the command does that, and then does it.

@@ -1,6 +1,6 @@
 # B5050: after all keepers restart, `status` no longer warns of a host whose program is too old
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 1. A model that tested upgrades on real processes left one host on release ba470c3f. Once its shelves had moved, a restart of the keeper ended the warning, though the host still asked to join.
@@ -16,14 +16,13 @@ Status: partly fixed. Effect: requests.
 The unit only wants its mount, and starts after it. As under the plain unit, the host itself refuses to start without its disk, and is started again every five seconds.
 `systemd-analyze verify` accepts the unit, but it has not run under systemd.
 
-The first case is open. The keeper should note such refusals among the failed joins, and warn from them.
+A keeper's server now tells it of each join that it refuses as too old (`NoteTooOld` in `keeper/members`). The host is listed among the failed joins, even if it has never joined.
+If it is enrolled, its own keeper pings it again, so `status` warns for as long as it runs.
 
 ## Cost
 The mount's unit is named after the instance, so one with a dash in its name is not waited for. Its host then exits until the disk is there.
 At a host's very first start, only `/etc/fstab` tells it that a disk is missing.
 
 ## Tests
-`TestNoUnitIsStoppedWithItsDisk` in `e2e`. Expected failure: `TestAKeeperThatRestartsStillTellsOfAHostThatIsTooOld` in `internal/keeper/tests/status`.
-
-## Known issue
-Such a host shows only as gone. Its slots have been rebuilt elsewhere, and its own log says that it must be upgraded.
+`TestNoUnitIsStoppedWithItsDisk` in `e2e`, and `TestAKeeperThatRestartsStillTellsOfAHostThatIsTooOld` in `internal/keeper/tests/status`.
+In one rerun on real processes, with a host of ba470c3f and a lone keeper, `status` warned and `failed-joins` listed the host.

@@ -46,3 +46,18 @@ func (t *hostTable) hearTooOld(protocols map[group.HostNum]rpc.Protocol) {
 		}
 	}
 }
+
+// NoteTooOld takes in a call that was refused as too old. If it was to join, the host is listed among the failed joins.
+// One that is enrolled is pinged again by its keeper, so that status warns for as long as it runs.
+func (s *Service) NoteTooOld(path string, from rpc.Caller, theirs rpc.Protocol) {
+	if path != api.Join.Path {
+		return
+	}
+	s.failedJoins.note(api.FailedJoin{Host: from.ID, From: from.IP.String(), Reason: theirs.Check().Error(), Tries: 1, Last: time.Now()})
+	record, enrolled := s.Catalog.HostByID(from.ID)
+	s.table.mu.Lock()
+	defer s.table.mu.Unlock()
+	if h := s.table.hosts[record.Num]; enrolled && h != nil && h.keeper == s.ID() && h.monitor == nil {
+		h.status.Version = api.Version{Protocol: theirs}
+	}
+}

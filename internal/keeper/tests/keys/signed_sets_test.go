@@ -2,18 +2,20 @@ package keys_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
@@ -27,16 +29,21 @@ func TestARemovedKeeperThatStillRunsWorksOnceASetBringsItBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
 		second, admin := s.AddKeeper(), rpctest.Client(t, s.Network.Admin)
+		run, ended := second.Run, make(chan error, 1)
+		second.Stop()
+		second.Run = func(ctx context.Context, l net.Listener) error { ended <- run(ctx, l); return nil }
+		s.Start(second)
 		for _, set := range []identity.SignedSet{s.Network.Set(2, s.Code, s.Deadline, second.Self.ID()), s.Network.Set(3, s.Code, s.Deadline)} {
 			_, _ = api.AnnounceSet.Do(t.Context(), admin, second.Peer(), set) // It adopts the set, but cannot confirm it.
 			s.Announce(set)
 			time.Sleep(s.Deadline.Grace())
 		}
-		var idle error
-		if !s.IsWorking(second) {
-			idle = errors.New("it does not work until it is restarted")
+		if len(ended) == 0 || !errors.As(<-ended, new(keeper.MembersChangedError)) {
+			t.Fatal("it does not ask to be made again")
 		}
-		knownbug.Shows(t, "B2434", idle)
+		second.Run = run // as the command then does
+		s.Start(second)
+		s.Await("it to work", func() bool { return s.IsWorking(second) })
 	})
 }
 

@@ -3,7 +3,6 @@ package status_test
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"log"
 	"net"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -48,10 +46,9 @@ func TestAKeeperThatRestartsStillTellsOfAHostThatIsTooOld(t *testing.T) {
 		s.RestartAndSettle()
 		failed, err := api.ListFailedJoins.Do(t.Context(), rpctest.Client(t, s.Network.Admin), s.Keeper.Peer(), rpc.None{})
 		s.Must(err)
-		var unseen error
-		if len(failed) == 0 && !rig.Warns(s.AnyStatus(), "too old") {
-			unseen = errors.New("the host runs and is refused, but is in no warning, and not among the failed joins")
+		if len(failed) != 1 || failed[0].Host != s.Hosts[0].Self.ID() {
+			t.Errorf("the host runs and is refused, and the failed joins are %v", failed)
 		}
-		knownbug.Shows(t, "B5050", unseen)
+		s.AwaitWarning("too old")
 	})
 }
