@@ -207,6 +207,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 
 func (h *Host) route() {
 	api.Ping.Handle(h.server, h.ping)
+	api.Unpinged.Handle(h.server, h.tellUnpinged)
 	api.Distrust.Handle(h.server, h.distrust)
 	api.AdoptSet.Handle(h.server, h.adoptSet)
 	api.ShowKeepers.Handle(h.server, h.showKeepers)

@@ -38,8 +38,9 @@ type contact struct {
 	address  nat.Address // the last that it joined, or tried to join, with
 	pingedAt time.Time
 	newsAt   time.Time
-	backAt   time.Time // when it was last pinged after a grace with no ping
-	problem  *problem  // nil while pings come, unless its join is refused
+	backAt   time.Time     // when it was last pinged after a grace with no ping
+	unpinged time.Duration // until then, if this run had had a ping before
+	problem  *problem      // nil while pings come, unless its join is refused
 	news     api.News
 
 	unfit problem // why its address gets it no new files, or zero
@@ -256,13 +257,25 @@ func (h *Host) lacksNews() bool {
 	return time.Since(h.contact.newsAt) > grace
 }
 
+func (h *Host) tellUnpinged(context.Context, rpc.Caller, rpc.None) (time.Duration, error) {
+	grace := h.deadline().Grace()
+	h.contact.mu.Lock()
+	defer h.contact.mu.Unlock()
+	if time.Since(h.contact.backAt) > grace {
+		return 0, nil
+	}
+	return h.contact.unpinged, nil
+}
+
 // notePing records a ping, and logs any bad news in it for the owner.
 func (h *Host) notePing(news *api.News) {
 	c, reached := &h.contact, h.lastReached()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !reached.IsZero() && time.Since(reached) > h.deadline().Grace() {
-		c.backAt = time.Now()
+		if c.backAt, c.unpinged = time.Now(), 0; !c.pingedAt.IsZero() {
+			c.unpinged = time.Since(c.pingedAt)
+		}
 	}
 	if c.pingedAt = time.Now(); c.problem != nil && !c.problem.refused {
 		c.problem = nil

@@ -1,4 +1,4 @@
-# B175: if the keepers' clocks are put back while all are down, `status` gives a loss too small an age, though it warns
+# B175: if every node is down while the keepers' clocks are put back, `status` gives a loss too small an age, though it warns
 
 Status: partly fixed. Effect: misleading.
 
@@ -44,17 +44,24 @@ The author of the saved times restarted a lone keeper on real processes, with it
 
 Another model ran three keepers with right clocks, one of them of the previous release. A loss kept its age through a spoiled file of ages and a restart of all three, and a later loss began at zero.
 
+## Asking the hosts
+A host knows when it was last pinged. We first had keepers add the least time that any host gave ([the patch](../unmerged/b175-attempt.patch)). One host that said a nanosecond then made a loss of over 200 s 25 s old again, in three runs of three.
+
+A keeper that starts with saved ages now asks its [witnesses](../witnesses-of-each-write.md), and adds the longest time that over half of them have run with no ping (`witness/downtime.go`). They go by their steady clocks.
+It saves no ages while they do not answer, or a time in which it ran and was cut off would count twice. That costs one new call to each witness at a start. An earlier version refuses it, and counts as zero.
+The tests are `TestALossKeepsItsAgeIfAClockIsPutBackWithNoKeeper` and `TestATimeInWhichAKeeperWasCutOffCountsOnce` in `keeper/tests/status`. It has not been run on real processes.
+
 ## What is left
-`oldest_loss_seconds` is still short after [time with no keeper](#time-with-no-keeper). So is the age of the oldest unproved slot, for a proof period. `stat` does not go by that ([B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md)).
-Expected failure: `TestALossKeepsItsAgeIfAClockIsPutBackWithNoKeeper` in `keeper/tests/status`.
+The age is still short by a downtime of under a grace, or if half of the witnesses have restarted too, or at a keeper that has lost its own file of ages. `status` then warns all the same, and counts the shelves in `shelves_lost_untimed`.
+The age of the oldest unproved slot is short for a proof period. `stat` does not go by that ([B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md)).
+Expected failure: `TestALossKeepsItsAgeIfAClockIsPutBackWithEveryNodeDown`.
 
-## An attempt: ask the hosts
-A host knows when it was last pinged, so we had it say for how long it was not, and keepers add the least such time to the ages that they had saved ([the patch](../unmerged/b175-attempt.patch)).
-With honest hosts the figure was right in three runs of three, also if they had restarted, since they save the date by their own clocks. With one host that said a nanosecond, a loss of over 200 s was 25 s old again, in three of three.
-To take the greatest instead would let any stranger, or one host that had been cut off for a week, set the figure. It was not kept. A median by seats would resist both, and has not been tried.
+## Why no rule ends it
+Nobody else has yet tried to break this argument, so the bug stays open.
 
-No rule mends every case. Let the hosts go down with the keepers, and their clocks be put back too, as on one machine or with one bad time server. Every disk and clock is then as after a shorter downtime with right clocks, in which the smaller figure is the true one.
-That argument covers only this case, and nobody else has checked it.
+In world A every node is down for an hour, and the clocks, which were an hour fast, are put right meanwhile, as on one machine or with one bad time server. In world B the clocks are right, and the nodes are down for a moment.
+Every disk and clock then reads the same in both, and in B the smaller age is the true one. So no figure is right in both, and all that `status` can do is to say that it has not timed the loss, as it does.
+If only the keepers' clocks were wrong, restarted hosts could give wall-clock times. But a keeper cannot tell that from wrong clocks on the hosts (P74), and would then age losses that it had right.
 
 ## Known issue
 Alert on the warnings of `status`, and not on that figure alone.

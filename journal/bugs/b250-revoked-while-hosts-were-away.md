@@ -26,7 +26,14 @@ No witness, invited host or admin's folder differs, or the group would be rememb
 A budget for such repairs goes to the thief first, as [the second attempt](#what-was-tried) showed. A price, such as a week of proofs before any repair, is one that the thief pays once for a shelf that others then keep for ever.
 
 The worlds differ only if a shelf carries something that the thief cannot make: the operator's signature on what it stored. That is a new format, and would not help the shelves that exist.
-A name's version already has one, and its listing names other files. So the argument does not cover files that have names. To repair what such listings name has not been tried.
+
+**Files that have names** do differ, since an operator has signed each version, and its listing leads to them. To repair those would be a new feature, so it was not built:
+- No keeper reads a listing. A version is opaque to it, and holds only the latest changes and the ID of a tree whose nodes are stored files, which may be under the same revoked labels. Keepers would need a crawler of every version of every name,
+  with bounds for hostile trees, and a record in the catalog of how far it has come and which IDs it has found.
+- A row names a content ID, and no root or place. So the keeper would have to download each such file to tell it from the thief's junk under the same ID.
+- Nothing checks that a row's file was ever stored or charged. An operator in league with the thief could list junk, so keepers would also have to charge what they adopt.
+
+That would mend only files with names. The operator has the same remedy today: fetch the files, which can all be read, and store them again.
 
 The sections below tell what came before these changes.
 

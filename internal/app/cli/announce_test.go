@@ -107,7 +107,7 @@ func TestOverrulingBringsBackNoKeeperThatTheFolderRemoved(t *testing.T) {
 	offline, err := admin.Open(older)
 	n.check(err)
 	n.check(errors.Join(offline.RemoveKeeper(2), offline.RemoveKeeper(1)))
-	n.run(older, "keeper announce --overrule")
+	n.run(older, "keeper announce --overrule --yes")
 	if got := n.trust.Set().Keepers; len(got) != 3 || slices.Contains(got, removed[0]) || slices.Contains(got, removed[1]) {
 		t.Errorf("the keepers are %v, though %v were removed", got, removed)
 	}

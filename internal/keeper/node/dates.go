@@ -30,12 +30,13 @@ const (
 type knownDates struct {
 	first recent.Times[int64]
 
-	mu    sync.Mutex
-	asked Ages // the dates that have been asked about since the last save
-	saved Ages
+	mu     sync.Mutex
+	asked  Ages // the dates that have been asked about since the last save
+	saved  Ages
+	loaded Ages // from disk, until the time with no keeper has been added
 }
 
-// KnownFor returns the time since keepers first asked about a date in the catalog, less any in which none ran. No clock need be right for that.
+// KnownFor returns the time since keepers first asked about a date in the catalog, less any in which none ran and the witnesses did not time. No clock need be right for that.
 func (n *Node) KnownFor(unixMS int64) (known time.Duration) {
 	d := &n.dates
 	d.mu.Lock()
@@ -94,7 +95,7 @@ func (n *Node) SaveAges() error {
 	d.asked, d.saved = Ages{}, ages
 	d.mu.Unlock()
 	ages = maps.Clone(ages)
-	if delete(ages, WatchBegan); len(ages) == 0 {
+	if delete(ages, WatchBegan); len(ages) == 0 || !n.IsWitnessed(n.View()) { // The witnesses are timing that silence, and it would count twice.
 		return nil
 	}
 	return disk.WriteFile(n.Files(), agesFile, codec.MustMarshal(ages))
@@ -105,5 +106,14 @@ func (n *Node) LoadAges() {
 	var ages Ages
 	if data, err := disk.ReadFile(n.Files(), agesFile, 32*maxAges); err == nil && codec.Unmarshal(data, &ages) == nil {
 		n.LearnAges(ages)
+		n.dates.loaded = ages
 	}
+}
+
+// TakeLoadedAges returns what [Node.LoadAges] read, to its first caller.
+func (n *Node) TakeLoadedAges() (ages Ages) {
+	n.dates.mu.Lock()
+	defer n.dates.mu.Unlock()
+	ages, n.dates.loaded = n.dates.loaded, nil
+	return ages
 }

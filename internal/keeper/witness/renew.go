@@ -27,6 +27,11 @@ func (s *Service) Tick(v *view.View) {
 	s.NoteWitnessed(v.Generation.Number, v.Witnessed) // An answer counts for its full time, even if the host then loses its disk.
 	s.forgetAllBut(old)
 	s.tellOfTakeover(v)
+	if len(old) > 0 && s.IsWitnessed(v) {
+		if ages := s.TakeLoadedAges(); len(ages) > 0 {
+			s.Tasks.Go(func(ctx context.Context) { s.addDowntime(ctx, old, ages) })
+		}
+	}
 	if !v.Ours(group.ID{}) || !s.CanWrite(v) {
 		return
 	} else if len(v.Generation.FormerWitnesses()) > 0 {

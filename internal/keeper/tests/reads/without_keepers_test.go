@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -99,7 +100,8 @@ func TestAFileIsReadPastAKeeperThatKnowsNothing(t *testing.T) {
 		s.Keeper.Stop()
 		empty, _ := s.NewKeeper(s.Keeper.Self)
 		empty.Etcd.SetRunning(false)
-		empty.Addr, empty.Etcd = s.Keeper.Addr, nil // so that it stays without a quorum
+		empty.Addr, empty.Etcd = s.Keeper.Addr, nil                                                               // so that it stays without a quorum
+		empty.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EHOSTUNREACH } // or it would ask the hosts
 		s.Start(empty)
 		reader := s.NewReader(s.Hosts[0])
 		s.Must(reader.Ping(t.Context()))

@@ -3,6 +3,8 @@ package status_test
 import (
 	"context"
 	"fmt"
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,25 +25,75 @@ import (
 
 // In these tests the keeper's clock is fast by as long as the keeper is then down, and is put right meanwhile.
 
+// ageAfterRestart has a loss dated by a clock that is ahead by downtime. It returns the age that status gives once meanwhile has
+// stopped the keeper, which is then started with a right clock. One witness claims that the keeper was away for another time.
+func ageAfterRestart(t *testing.T, downtime, claim time.Duration, meanwhile func(rig.Stored)) time.Duration {
+	s := rig.StoreIn(rig.StartSwarmOf(t, 4, 4, quorumtest.Deadline, false))
+	s.DeleteShelves(s.Holders[0])
+	front := s.PutFrontOn(s.Holders[0]).Server
+	api.Rebuild.Handle(front, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) {
+		return rpc.None{}, rpc.Errorf(rpc.Busy, "no room")
+	})
+	api.Unpinged.Handle(front, func(context.Context, rpc.Caller, rpc.None) (time.Duration, error) { return claim, nil })
+	s.AwaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost > 0 })
+	time.Sleep(s.Deadline.Grace())
+	s.EditRecord(s.ShelfOf(s.F, 0).Group, func(rec *group.Record) {
+		for i := range rec.Faults {
+			rec.Faults[i].UnixMS += downtime.Milliseconds()
+		}
+	})
+	time.Sleep(s.Deadline.Grace())
+	meanwhile(s)
+	s.Start(s.Keeper)
+	s.AwaitSure()
+	time.Sleep(s.Deadline.Grace())
+	return time.Duration(s.AwaitWarning("may be past the deadline").OldestLoss * float64(time.Second))
+}
+
+const downtime = 10 * time.Duration(quorumtest.Deadline)
+
 func TestALossKeepsItsAgeIfAClockIsPutBackWithNoKeeper(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := rig.StoreIn(rig.StartSwarmOf(t, 4, 4, quorumtest.Deadline, false))
-		downtime, id := 10*time.Duration(s.Deadline), s.ShelfOf(s.F, 0).Group
-		s.DeleteShelves(s.Holders[0])
-		s.RefuseRebuilds(s.Hosts...)
-		s.AwaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost > 0 })
-		time.Sleep(s.Deadline.Grace())
-		s.EditRecord(id, func(rec *group.Record) {
-			for i := range rec.Faults {
-				rec.Faults[i].UnixMS += downtime.Milliseconds()
+	for name, claim := range map[string]time.Duration{"one witness says nothing": 0, "one says a year": 365 * 24 * time.Hour} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			age := ageAfterRestart(t, downtime, claim, func(s rig.Stored) {
+				s.Keeper.Stop()
+				time.Sleep(downtime)
+			})
+			if age < downtime || age > downtime*3/2 {
+				t.Errorf("a loss of just over %v is said to be %v old", downtime, age)
 			}
 		})
-		s.Keeper.Stop()
-		time.Sleep(downtime)
-		s.Start(s.Keeper)
+	}
+}
+
+func TestATimeInWhichAKeeperWasCutOffCountsOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		age := ageAfterRestart(t, 0, 0, func(s rig.Stored) {
+			dial := s.Keeper.Dial
+			s.Keeper.Stop()
+			s.Keeper.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, syscall.EHOSTUNREACH }
+			s.Start(s.Keeper)
+			time.Sleep(downtime)
+			s.Keeper.Stop()
+			s.Keeper.Dial = dial
+		})
+		if age < downtime || age > downtime*3/2 {
+			t.Errorf("a loss of just over %v is said to be %v old", downtime, age)
+		}
+	})
+}
+
+func TestALossKeepsItsAgeIfAClockIsPutBackWithEveryNodeDown(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		age := ageAfterRestart(t, downtime, 0, func(s rig.Stored) {
+			rig.Stop(s.Keeper)
+			rig.Stop(s.Holders[1:]...)
+			time.Sleep(downtime)
+			s.StartEach(s.Holders[1:])
+		})
 		var short error
-		if r := s.AwaitWarning("may be past the deadline"); r.OldestLoss < downtime.Seconds() {
-			short = fmt.Errorf("a loss of over %v is said to be %.0f s old", downtime, r.OldestLoss)
+		if age < downtime {
+			short = fmt.Errorf("a loss of over %v is said to be %v old", downtime, age)
 		}
 		knownbug.Shows(t, "B175", short)
 	})

@@ -1,0 +1,11 @@
+package api
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Unpinged asks a host for how long it ran with no ping, by its steady clock. That is zero unless it was over a grace, and ended within the last.
+var Unpinged = rpc.Call[rpc.None, time.Duration]{Path: "/v1/unpinged", From: identity.Keeper, Class: rpc.Control}
