@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -128,23 +129,30 @@ func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
 	})
 }
 
-// lossAfterOutages fills a swarm, has its hosts away in turn for over a grace, and then takes another for good.
+// lossAfterOutages fills a swarm, has its hosts away in turn for over a grace, and then takes some for good, a deadline apart.
 // The swarm is full before its first outage, so to refuse stores sooner is no help.
-func lossAfterOutages(t *testing.T, outages int) error {
+func lossAfterOutages(t *testing.T, outages, losses int) error {
 	s := rig.NewSwarm(t)
 	s.LimitSpace(14<<20, s.Hosts...)
 	s.Fill()
 	for i := range outages {
-		h := s.Hosts[1+i%(len(s.Hosts)-1)]
-		h.Stop()
+		away := []*rig.Node{s.Hosts[1+i%(len(s.Hosts)-1)]}
+		if i >= len(s.Hosts)-1 { // Alone, a host that is away again would only hand its seats back to their standbys.
+			away = append(away, s.Hosts[(3+i)%len(s.Hosts)])
+		}
+		rig.Stop(away...)
 		time.Sleep(2 * s.Deadline.Grace())
-		s.Start(h)
+		for _, h := range away {
+			s.Start(h)
+		}
 		time.Sleep(s.Deadline.Grace())
 	}
-	s.Hosts[0].Stop()
-	time.Sleep(time.Duration(s.Deadline))
-	if s.AnyStatus().SlotsLost > 0 {
-		return errors.New("slots are lost a deadline after a host has left")
+	for i, h := range s.Hosts[:losses] {
+		h.Stop()
+		time.Sleep(time.Duration(s.Deadline))
+		if lost := s.AnyStatus().SlotsLost; lost > 0 {
+			return fmt.Errorf("%d slots are lost a deadline after loss %d", lost, i+1)
+		}
 	}
 	return nil
 }
@@ -152,14 +160,23 @@ func lossAfterOutages(t *testing.T, outages int) error {
 // B490. Those outages leave more trash than a day of homes' does.
 func TestAFullSwarmHasRoomForOutagesAndThenALoss(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		if err := lossAfterOutages(t, 3); err != nil {
+		if err := lossAfterOutages(t, 3, 1); err != nil {
 			t.Error(err)
 		}
 	})
 }
 
+// The first loss may find a standby for each of its seats. But for their trash, any four hosts have room for everything.
 func TestOutagesOfOverAGraceLeaveRoomForRepairs(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B490", lossAfterOutages(t, 12)) })
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B490", lossAfterOutages(t, 12, 3)) })
+}
+
+func TestAFullSwarmWithNoOutagesHasRoomForThreeLosses(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		if err := lossAfterOutages(t, 0, 3); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // B490: a host that is away for over a grace is replaced, and its own shelves then keep their room in the trash for a day.
