@@ -2,22 +2,53 @@ package knownbug
 
 import (
 	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
 )
 
-type recorder struct {
-	testing.TB
-	failed bool
+const scriptFile = "HOLDFAST_TEST_SCRIPT"
+
+// followScript acts on the first letter in a file, and removes it: the promise is broken or kept, or the setup fails.
+func followScript(t *testing.T, path string) {
+	script, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, script[1:], 0o600)
+	}
+	if err != nil || script[0] == 'f' {
+		t.Fatal("the setup failed", err)
+	}
+	if script[0] == 'b' {
+		err = errors.New("the file is lost")
+	}
+	Shows(t, "an example", err)
 }
 
-func (r *recorder) Errorf(string, ...any) { r.failed = true }
-
 func TestAnExpectedFailureFailsOnceItsBugIsGone(t *testing.T) {
-	for _, broken := range []error{nil, errors.New("the file is lost")} {
-		r := &recorder{TB: t}
-		Shows(r, "an example", broken)
-		if r.failed != (broken == nil) {
-			t.Errorf("given %v, the test failed: %v", broken, r.failed)
+	if path := os.Getenv(scriptFile); path != "" {
+		t.Run("on fake time (a subtest)", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { followScript(t, path) }) })
+		return
+	}
+	for _, c := range []struct{ script, oneTry, left, failure string }{
+		{script: "bk", left: "k"},
+		{script: "kkkbk", left: "k"},
+		{script: "kkkkb", left: "b", failure: "no longer shows"},
+		{script: "kb", oneTry: "1", left: "b", failure: "no longer shows"},
+		{script: "kfb", left: "b", failure: "the setup failed"},
+	} {
+		path := filepath.Join(t.TempDir(), "script")
+		if err := os.WriteFile(path, []byte(c.script), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(os.Environ(), scriptFile+"="+path, oneTry+"="+c.oneTry)
+		out, err := cmd.CombinedOutput()
+		left, _ := os.ReadFile(path)
+		if (err != nil) != (c.failure != "") || !strings.Contains(string(out), c.failure) || string(left) != c.left {
+			t.Errorf("%s: %v, with %q left\n%s", c.script, err, left, out)
 		}
 	}
 }
