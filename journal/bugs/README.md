@@ -855,3 +855,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5454](b5454-seats-queue-for-one-quick-host.md) | if only a few quick hosts have room, a storm waits for them while slow hosts stand idle | **open** |
 | [B5460](b5460-the-judge-misses-a-seat-held-before-the-first-report.md) | the drill's judge takes levelling for robbery, if the standby had its seat before a file's first report | fixed |
 | [B5461](b5461-a-rebuild-gives-up-on-a-late-last-source.md) | a file that is down to k slots is not rebuilt while one of their hosts answers minutes late | **open** |
+| [B5650](b5650-an-expected-failure-did-not-show.md) | CI failed because the expected failure of B490 did not show in one run | fixed |
