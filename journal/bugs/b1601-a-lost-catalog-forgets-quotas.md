@@ -26,3 +26,9 @@ A model that wrote none of the fix reopened this. An operator that its page leav
 Pages without a limit were tried, and passed the test. But with its page padded to as many as 50,000 lines, the witnesses saved no mark, which would stop all stores.
 A line has up to 66 bytes, and a ping 2 MB. Pages would need calls and files of their own.
 Expected failure: `TestTheQuotasOfVeryManyOperatorsOutlastTheCatalog` in `internal/keeper/tests/recovery`.
+
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+The counts can outlive the keepers only on other machines, and what one ping carries has a bound. Pages without one stopped all stores, as above.
+More would need a store of its own on the witnesses, with its own calls and files, which is a new feature. The bound is over three times the 3,000 operators that the design is for, and it is the smallest users that are left out.

@@ -36,6 +36,18 @@ Only new keepers that refuse names for good without a majority, whatever the adm
 ## Tests
 `TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper/tests` is the expected failure. `TestAKeeperWithHalfOfItsWitnessesGivesNoOldVersionForTheLatest` has the history that a fix must not get wrong.
 
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+It needs no restart. The keeper has run throughout, and half of its witnesses fall silent.
+- In world A they are dead, and nothing else has happened.
+- In world B they are only cut off, and so is the admin, who has replaced the keeper on that side and run `end-wait --yes`. A later version of a name has been acknowledged there.
+
+The keeper, its half of the witnesses and its clients have had the same messages in both. Guests cannot tell them apart: they may answer both sides, and a closed network promises not to depend on them.
+So a head that is given in A is given in B, where it is old. To serve names in A, the far side must never take a version with half of the witnesses, whatever its admin says.
+But that side sees just what it would if the keeper and the near half were dead, and names would then be stopped for good. So one of three must give: a right head (P82), names with no admin (P3), or any way to outlive half of the hosts.
+The right answer wins, and the admin's one command is the way on. Both attempts above met exactly this history.
+
 ## Known issue
 If half of a closed network's invited hosts go at once, names' latest versions and S3 are `unavailable` until they return, or the admin runs `end-wait --yes`. Guests do not help.
 To bear the loss of n−k hosts, invite over twice that many: 33 at 8 of 24. `status` warns until then.

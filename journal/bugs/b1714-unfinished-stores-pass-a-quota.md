@@ -26,5 +26,12 @@ A quota is still not exact. Copies that those further tries leave are charged on
 In `keeper/tests/store`, `TestStoresThatAreNeverCommittedStayWithinAQuota` and `TestOneFileCannotBeLeftUnfinishedWithoutEnd` failed without the fix. `TestAFailedStoreDeniesNoneThatFitsTheQuota` has the honest operator.
 The second also has the expected failure. On real processes, a `put` of 100 MiB was killed under a quota of 150, and another file of that size was then stored.
 
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+An honest operator whose host fails after the proofs, and an altered one that drops its commit, send a keeper the same offers. Until the seal no keeper knows what the hosts have kept.
+So the further tries must either count, which denies the honest operator a file that fits its quota, or be free until the seal. To seal before each try would cost the honest operator a group of its allowance for each failed host.
+For keepers to know of each other's tickets, each ticket would need a write to the catalog before its upload: a second one for every store. The excess is bounded, and is charged at the seal.
+
 ## Known issue
 The excess is charged in the end, and the operator is then denied. Revoke one that does this.

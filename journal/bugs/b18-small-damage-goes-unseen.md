@@ -63,6 +63,7 @@ Nobody else has yet tried to break this argument, so the bug stays open.
 In world A one sector of a slot rots just after a deadline begins, and the disk reports nothing. In world B it does not. Until somebody reads that sector from the platter, every node has seen the same bytes in both, so `stat` says the same, and in B it must say `whole`.
 No code, tag or sum helps: whatever is computed without that sector is the same in both worlds. Nor do the other slots, which are sound in both. So a rule that reads a share p of the sectors in a deadline misses some sector with a chance of at least 1−p, and certainty takes p = 1.
 A host with S bytes must then read S in each deadline, which no disk can do once S is over its speed times the deadline: about 270 GB at 150 MB a second, with nothing left for proofs, reads or repair.
+A smaller host could do it, but one of 150 GB would read 2,600 TB a year, where a desktop's disk is rated for 55. It would wear out the disks that it is there to watch, and a host that lies would still skip it.
 `stat` could read its own file in full before it answers. That is `verify`, and it mends no slot that nobody asks about.
 
 ## Cost

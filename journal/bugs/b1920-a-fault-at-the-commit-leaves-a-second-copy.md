@@ -34,5 +34,12 @@ A slow batch takes one more round trip.
 ## Tests
 In `client`, `TestAKeeperThatFailsDuringALongUploadCostsNoSecondCopy` failed without the fix. `TestAKeeperThatFailsJustBeforeTheCommitCostsNoSecondCopy` is expected to fail.
 
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+A host must keep a slot from its proof on, since the commit may have happened (P1), and the proofs must come before the commit. So a failure between the two always leaves a whole copy that is in no list.
+To avoid a second, the client must commit that same copy through another keeper. That is a new protocol: the first keeper's session must be known to have ended, or two keepers would give out places in one group, and the store waits for that.
+If it is a host that has failed, the copy is not whole, and P1 forbids counting on it. Nor may the first copy be freed later, as no keeper can tell it from one whose commit a restored catalog has lost.
+
 ## Known issue
 The second copy takes room, and may count against the quota. No file is harmed.

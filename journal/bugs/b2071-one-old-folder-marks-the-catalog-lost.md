@@ -31,3 +31,14 @@ Copy `keeper.toml` again before you start such a folder.
 ## Tests
 `TestOneFolderFromBeforeAChangeOfMembersLosesNoCatalog` in `e2e`, and `TestAKeeperDoesNotUseTheCatalogOfOtherMembers` in `catalog/quorum`.
 Expected failure: `TestAnOldFolderThatMeetsOneStaleHostLosesNoCatalog` in `internal/keeper/tests/witnesses`.
+
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+The true keepers are shown a mark that they do not know, signed under the old members, by a host that has missed the change.
+- In world A the old folder ran for a minute, and took no store.
+- In world B it went on, after that host had last heard from it. It was given new hosts and `end-wait`, and acknowledged a file. It and those hosts are now off.
+
+The host has the same mark in both, since what sets B apart came later. The witnesses know of neither. So the true keepers must count a loss in both, or deny that file in B, as the first attempt did.
+Nor can the old keeper hold its mark back. It and that host see just what they would after a plain restart with the other hosts gone, where it must repair, and every label carries a mark. That was the second attempt.
+Only a label that says whether its catalog was believed would narrow this, and B would still be the same, since the admin's word came later.

@@ -31,3 +31,11 @@ But it does take versions after `end-wait --yes`. [A rule that lets names go on]
 
 ## What to do
 Replace fewer than half of the hosts' disks at a time. Otherwise run `end-wait --yes`, and resume the names.
+
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+It is [B1692's](b1692-guests-do-not-keep-names-going.md#the-argument-for-a-limit), since a host that returns empty knows no more than one that is dead.
+In world A the three were only off, and then emptied. In world B a replacement of the keeper ran with them and with new hosts, was given `end-wait --yes`, and took a version. The three were then emptied, and the new hosts are off.
+Every running node has the same disk in both, and has had the same messages. So the keeper gives an old head in B if it gives any in A.
+The only absence that leaves no room for B is one that is shorter than the time for which a replacement must wait, and that case is mended.

@@ -17,5 +17,12 @@ The host would have to tell a keeper that the shelf has been handed over, and ke
 ## Tests
 Expected failure: `TestAShelfThatComesBackFromTheTrashDoesNotDisplaceItsSuccessor` in `internal/keeper/tests/members`. With both assignments in one generation, the successor keeps its seat.
 
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+Once the shelf is back from the trash, the two hosts show assignments from two catalogs that ran at once, and nothing on either disk says which came last. The same two disks arise if the first holder is the true one.
+A keeper could remember that it had brought the shelf back, but not through a restart or a change of the host's keeper, and the group may have no record yet in which to note it.
+So the host must keep that fact, which is a new format. The harm is one needless move, after keepers were run twice against the runbook, and no slot is at risk.
+
 ## Known issue
 The host keeps its shelf until it has challenged the one that has the seat. Never start a backup of the keepers beside them ([B21](b21-second-catalog.md)).

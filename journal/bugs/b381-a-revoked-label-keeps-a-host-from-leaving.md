@@ -39,6 +39,14 @@ A model that wrote none of it, also on real processes, could not have a needed h
 The command of 3a3fd73 still read the account. But if the hosts had gone off while stores were under way, `host leave` never ended, because of empty shelves or the slots of those stores.
 Without the revocation the empty shelves went by themselves. Not run: a shelf that gives read errors during its inventory, while the group's other hosts are away.
 
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+- **A damaged head in the trash.** The head is all that says which files the shelf has, and the catalog that knew is lost. In one world they have other copies, and in another they have none. Every readable byte is the same, so "safe to switch off" would be false in the second (P42).
+- **A guest's slot under a revoked label.** A failed store looks like an acknowledged one ([B581](b581-a-failed-store-after-a-lost-catalog.md#the-argument-for-a-limit)), so the slot is needed. A handover would have an honest host copy it, and so let a revoked key fill the swarm ([B250](b250-revoked-while-hosts-were-away.md#why-no-fix-is-possible-for-guests)).
+
+A guest's slot whose term is over stays for the same reason: to end it takes a record in the catalog, and a revoked key could make any number of those. Only receipts on shelves, a new format, would tell these cases apart.
+
 ## Known issue
 After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. Nor does it on a guest, if such a group has a revoked keeper's label, and its shelf has a slot of a store that failed. No file is harmed.
 Once `status` names no acknowledged file that is in no packing list, and `host status` shows no seats, the admin can tell the volunteer to switch off. They should keep the folder if they can.

@@ -40,6 +40,13 @@ The runbook's steps were followed by a model that did not write them, on real pr
 That ended the second file's warning too, `get` called it `not_found`, and the host was told that its folder could be deleted. When another of its hosts came back, the file could not be read until the shelf was moved back.
 The runbook now says to move only the shelves of the file that the operators were asked about, and out of the host's folder. With only that shelf moved, the other file kept its warning, and was read once its host was back.
 
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+In world A a store failed, and left one slot. In world B it was acknowledged, and its other hosts are off, and are named in no tally that a running host has. The catalog is then lost.
+The slot was written and proved before the two worlds parted, at the commit, and a host is told nothing of a commit. So every running disk is the same in both, and a rule that frees the slot in A frees a slot of an acknowledged file in B ([B12](b12-purge-of-an-acknowledged-file.md)).
+The worlds would differ only if shelves kept a receipt of each commit. That is a new format and a further round of calls in every store, and would not help the shelves that exist.
+
 ## Known issue
 If an interrupted `put` has left a slot on a host, and the catalog is lost or restored before a `purge`, or while the slot is still in the trash, that slot can no longer be purged: it looks like the last slot of an acknowledged file. `status` warns of it,
 its host cannot finish `host leave`, and a removed keeper's key may not be revocable. Store the file again. If nobody has it, the host's owner can move that shelf's file out of the folder, as the runbook says.

@@ -25,5 +25,12 @@ It needs a new record on every shelf, and a slot with no signature may be an old
 `TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound` in `internal/keeper/tests/recovery` is an expected failure. It also shows that revoking the host ends it.
 A second model saw it show the bug in five runs of five, and not without the false claim.
 
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+In world A a hostile host has made the slot up. In world B a stolen keeper's key acknowledged the file, took it out of the catalog, and this honest host has the only slot in reach.
+The slot's bytes follow from the file alone, so the host shows the same in both, and so does the catalog. `not_found` is due in A (P17), and false in B (P16, P36).
+Only an operator's signature on each slot would set them apart. That is a new format, and the slots that exist have none, so a host could always claim to have an old one.
+
 ## Known issue
 A hostile host with a seat can claim a slot of a content ID that was never stored. That ID is then `unavailable`, where `not_found` would be right. No stored file is harmed. Revoking the host ends it.

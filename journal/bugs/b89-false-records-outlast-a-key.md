@@ -57,6 +57,13 @@ The tests failed with each part of the fix taken out, but for the rule on codes,
 A model that tested the rule for files beyond any shelf's end had two true files struck out on real processes, by lowering the shelf size (B630). With the size unchanged, none was.
 The code that gives out places showed that model no other way for a true file to lie so far out: a file that has its own group is always at offset 0. No thief was run on real processes.
 
+## The argument for a limit
+Nobody else has yet tried to break this argument, so the bug stays open.
+
+In world A the slot is a thief's junk. In world B it is the last slot in reach of a file that was acknowledged in lost history, and the thief has had junk listed in its place.
+The stolen key can sign any label, with any mark and order, so every byte that a keeper can ask for is the same in both. To free the place in A destroys an acknowledged slot in B.
+To repair the group elsewhere needs no such verdict, but rests on the word of every free host that its place is taken, which the first attempt showed to fail both ways. Receipts on shelves, a new format, would end it.
+
 ## Known issue
 Whoever has had a keeper's key can leave junk on every free host in the place of one of a group's slots. If that slot is lost, `status` warns that it is not repaired, and `holdfast purge` frees the place.
 If the catalog has ever been lost, `purge` may spare the junk: then add one host.
