@@ -17,8 +17,9 @@ func newScope() *cobra.Command {
 		Long: `Show whether hosts need public addresses, or change that.
 
 In a public network, a host that the keepers reach at a private address, such as
-10.0.0.5, gets no shelves, and those that it has move to others. In a private one any
-address will do, so choose that only if every reader can reach the hosts' network.
+10.0.0.5, gets no new files, and its shelves move to others. It takes a lost shelf only
+if no other host can. In a private network any address will do, so choose that only if
+every reader can reach the hosts' network.
 
 Until you choose, the network is public if any keeper's address is. A choice is signed
 in a set, and the swarm is told. No node needs a restart.`,
