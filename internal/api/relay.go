@@ -22,8 +22,8 @@ import (
 // can lose a block, but cannot change one. None of these calls is evidence against anyone, since a bad relay, receiver and client look alike.
 var (
 	// AssembleSlot is [PutSlot] for a slot whose blocks come by [GiveBlocks]. The reply is a stream of [Assembly], which begins once blocks may come.
-	// A host takes it once for each ticket.
-	AssembleSlot = rpc.Download[AssembleRequest]{Path: "/v1/assemble", From: identity.Operator, Class: rpc.Store, Limit: MaxRelayedHeads + rpc.SmallMessage}
+	// A host takes it once for each ticket. The reports at /v1/assemble were shorter: a host that has only that refuses, and is sent its slot directly.
+	AssembleSlot = rpc.Download[AssembleRequest]{Path: "/v2/assemble", From: identity.Operator, Class: rpc.Store, Limit: MaxRelayedHeads + rpc.SmallMessage}
 	// RelayStripe has a host that is assembling a slot encode the stripe that follows, and pass its blocks on. A host with other work is Busy.
 	RelayStripe = rpc.Upload[RelayRequest, rpc.None]{Path: "/v1/relay-stripe", From: identity.Operator, Class: rpc.Store}
 	// GiveBlocks is followed by the blocks that it names. The caller is the ticket's operator, or one of its hosts.

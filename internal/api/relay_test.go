@@ -44,3 +44,12 @@ func TestOnlyALongTicketHasAWiderWindow(t *testing.T) {
 		}
 	}
 }
+
+// Reports have no length on the wire, so programs whose reports differ in size must not share a path.
+func TestReportsOfAnotherSizeHaveAnotherPath(t *testing.T) {
+	sizes := map[string]int{"/v1/assemble": 13, "/v2/assemble": 21} // 9bc13c75 has the first.
+	var wire bytes.Buffer
+	if err := (Assembly{}).Write(&wire); err != nil || wire.Len() != sizes[AssembleSlot.Path] {
+		t.Fatalf("a report has %d bytes, and those at %s have had %d (%v)", wire.Len(), AssembleSlot.Path, sizes[AssembleSlot.Path], err)
+	}
+}
