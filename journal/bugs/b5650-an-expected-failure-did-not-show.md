@@ -1,6 +1,6 @@
 # B5650: CI failed because the expected failure of B490 did not show in one run
 
-Status: fixed. Effect: tests.
+Status: fixed.
 
 ## How it showed
 CI failed at a525e4b3 in `TestOutagesOfOverAGraceLeaveRoomForRepairs`, under the race detector, after two whole runs had passed. The end of the test's log was cut off.

@@ -60,8 +60,8 @@ func New(cfg Config) *Rebuilder {
 	return &Rebuilder{cfg: cfg, admitted: make(chan struct{}, 1), jobs: map[group.ShelfID]*job{}}
 }
 
-// Run measures the rebuilds' speed, and ends those that no keeper has asked about for a deadline, until ctx
-// ends. It returns once every rebuild has stopped.
+// Run measures the rebuilds' speed, and ends those that keepers have forgotten, until ctx ends.
+// It returns once every rebuild has stopped.
 func (r *Rebuilder) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		var next <-chan time.Time
@@ -77,12 +77,24 @@ func (r *Rebuilder) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		r.measure(time.Now())
-		r.endIf(func(j *job) bool { return j.unpolledFor(time.Duration(r.cfg.Deadline())) })
+		r.endForgotten()
 	}
 	r.admitting.Lock()
 	r.stopped = true
 	r.admitting.Unlock()
 	r.endIf(func(*job) bool { return true })
+}
+
+// endForgotten ends the rebuilds that no keeper has asked about for a deadline. Finished ones that keep new
+// rebuilds away have only a grace, which is how long a keeper waits with such a shelf for its holder to return.
+func (r *Rebuilder) endForgotten() {
+	deadline := r.cfg.Deadline()
+	r.mu.Lock()
+	inTheWay := r.load(0).uncollected >= maxUncollected
+	r.mu.Unlock()
+	r.endIf(func(j *job) bool {
+		return j.unpolledFor(time.Duration(deadline)) || inTheWay && j.ended() && j.unpolledFor(deadline.GoneAfter())
+	})
 }
 
 // idle reports whether there is nothing to measure until a rebuild is admitted.
