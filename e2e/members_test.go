@@ -26,7 +26,10 @@ func TestThreeMembersBecomeTheOneThatWasAway(t *testing.T) {
 	alice.awaitStoring(2, 4)
 	alice.put(files[0])
 
-	want(t, done, "keeper", "members", "--dir", admin, "1")
+	if got := want(t, unavailable, "keeper", "members", "--dir", admin, "1"); !strings.Contains(got.stderr.String(), "no answer from "+loopback(port)) {
+		t.Fatal(got)
+	}
+	want(t, done, "keeper", "members", "--dir", admin, "--offline", "1")
 	stop2()
 	run(t, "keeper", "remove", "--dir", admin, "--timeout", "1s", "keeper-2") // With no quorum, it may not be confirmed.
 	if got := want(t, unavailable, "keeper", "remove", "--dir", admin, "keeper-3"); !strings.Contains(got.stderr.String(), "only copy") {

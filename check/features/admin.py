@@ -42,7 +42,7 @@ def member_count(chaos: Faults) -> None:
     with running(chaos, (chaos.load.put_new, .3), (chaos.load.post_new, .3)):
         with chaos.away(first, "stop"):  # so that the member that stays has missed some writes
             chaos.wait(.5)
-            chaos.step("keeper members", "1")
+            chaos.step("keeper members", "--offline", "1")
         chaos.outage(chaos.keepers[1:], "stop", 0)
         expect_catalog()
         alone, old_settings = chaos.snapshot(first), settings.read_text()

@@ -37,6 +37,8 @@ some day, or a network could not outlive them. Only the admin can tell the two a
 
 Old keepers that still reached n hosts used to go on storing, whatever their share. They now need half of the witnesses (`TestAReplacedKeeperAcknowledgesNoFile`).
 
+While two catalogs that were both lost run on the same hosts, a new client can be told `unavailable` by one just after the other has acknowledged a file, and does not then ask the hosts. Seed 9710025 did so once, under `keeper-copy`, and the file was read later.
+
 ## Cost
 The set has a new field and the ping two, and a network that was made before has no members in its set, so its keepers will not start.
 Stores and repairs now wait from the command that changes the members, and not only from the restart. A miss takes a second round of look-ups.

@@ -14,3 +14,5 @@ Such an overrule may be a mistake, and the keeper now takes the catalog over at 
 
 ## Tests
 `TestARemovedKeeperThatStillRunsWorksOnceASetBringsItBack` in `internal/keeper/tests/keys`. Its rig makes no keeper again, so the test now wants the error on which the command does that, and then does it.
+
+On real processes the keeper started again by itself, stores worked, and the overrule that would have undone it was refused.

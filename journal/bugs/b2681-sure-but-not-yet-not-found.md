@@ -13,7 +13,7 @@ On fake time it shows just after a keeper's restart, and while the other of two 
 Expected failure: `TestAnUnknownIDIsNotFoundWheneverStatusIsSure` in `internal/keeper/tests/recovery`.
 
 ## What was considered
-Nothing was changed. After a restart of all keepers, or a change of members, the admin's word resumes only after a grace (`WordResumes`), as P278 says. That is also why `not_found` was seen to return about 14 s after a change of members: it is a grace, and a scan.
+Nothing was changed. After a restart of all keepers, or a change of members, the admin's word resumes only after a grace (`WordResumes`), as P278 says. That is also why `not_found` was seen to return about 14 s after a change of members. On real processes it came 8.5 s after `sure` with a grace of 10 s, and 18.7 s after with one of 20 s.
 - To say `not_found` as soon as `sure` would give up that grace, in which a host can still show that the witnesses have gone back too ([B55](b55-the-admins-word.md)). It would trade a needless error for a wrong answer.
 - To hold `sure` back as long would stop, for five minutes after each restart of a lone keeper, every script that waits for it before a fetch, as the runbook's does.
 - With one of two keepers down, the second word is what [B21](b21-second-catalog.md) needs.

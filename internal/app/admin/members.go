@@ -42,10 +42,14 @@ func (n *Network) CheckHandedOver(ctx context.Context, i int) error {
 }
 
 func anyAnswers[Reply any](ctx context.Context, n *Network, call rpc.Call[rpc.None, Reply], keepers ...rpc.Peer) bool {
-	return slices.Contains(n.askEach(ctx, keepers, 1, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
+	return slices.Contains(n.askEach(ctx, keepers, 1, asking(call)), nil)
+}
+
+func asking[Reply any](call rpc.Call[rpc.None, Reply]) nodeCall {
+	return func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
 		_, err := call.Do(ctx, c, keeper, rpc.None{})
 		return err
-	}), nil)
+	}
 }
 
 // RemoveKeeper takes the i-th keeper out of the network. If that was a member,
@@ -59,6 +63,8 @@ func (n *Network) RemoveKeeper(i int) error {
 	switch {
 	case member && r.Members == 1:
 		return usagef("%s is the only member, and has the only copy of the catalog: first go to three, with `holdfast keeper add` and `holdfast keeper members`", r.Keepers[i].folder())
+	case i == 0 && r.Members == len(r.Keepers): // With fewer members it would still be one.
+		return usagef("%s is a member, and no keeper is left to take its place: first run `holdfast keeper add`, and start that keeper", r.Keepers[i].folder())
 	case member && r.Members == len(r.Keepers):
 		return usagef("%s is a member, and no keeper is left to take its place: first run `holdfast keeper add`, or `holdfast keeper members` to have fewer", r.Keepers[i].folder())
 	}
@@ -67,6 +73,25 @@ func (n *Network) RemoveKeeper(i int) error {
 	})
 	r.Keepers = slices.Delete(slices.Clone(r.Keepers), i, i+1)
 	return n.rewrite(r)
+}
+
+// CheckFewerMembers fails if a count would leave fewer members, most of which do not answer. No later change could go on without them.
+func (n *Network) CheckFewerMembers(ctx context.Context, count int) error {
+	if count < 1 || count >= n.record.Members {
+		return nil
+	}
+	var silent []string
+	staying := n.Invitation().Keepers[:count]
+	for i, err := range n.askEach(ctx, staying, count/2+1, asking(api.Hello)) {
+		if err != nil {
+			silent = append(silent, staying[i].Addr)
+		}
+	}
+	if len(silent) <= count/2 {
+		return nil
+	}
+	return rpc.Errorf(rpc.Unavailable, "the earliest keepers stay as members, and there is no answer from %s, so stores would stop. Nothing has changed: start it, "+
+		"or replace it with `holdfast keeper add` and `holdfast keeper remove`, or give --offline if it will be back", strings.Join(silent, " or "))
 }
 
 // SetMembers makes the first so many keepers the members. It signs the next set, if that is a change.

@@ -85,7 +85,13 @@ always the earliest made. Three members survive the loss of one, and five of two
 				return usagef("%q is no count of members: choose 1, 3 or 5", args[0])
 			} else if err := checkCurrent(network); err != nil {
 				return err
-			} else if err := network.SetMembers(count); err != nil {
+			}
+			if offline, _ := cmd.Flags().GetBool("offline"); !offline {
+				if err := network.CheckFewerMembers(cmd.Context(), count); err != nil {
+					return err
+				}
+			}
+			if err := network.SetMembers(count); err != nil {
 				return err
 			}
 		}

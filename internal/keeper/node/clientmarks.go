@@ -37,16 +37,18 @@ func (n *Node) CheckCallersMarks(ctx context.Context) error {
 	}
 	err := *api.ErrNamesUnsure
 	err.Message = "the keepers' catalog lacks writes that keeper " + marks[i].Keeper.Short() + " has confirmed to this client, so they cannot tell it that a file is absent, or which version is the latest. " +
-		"If they were restored from backups, the admin must start them with --restored. If that keeper's key was stolen, the admin must revoke it"
+		"If they were restored from backups, the admin must start them with --restored. If that keeper's key was stolen, the admin must revoke it. " +
+		"If this config was only used with a copy of the keepers, delete its .marks file"
 	return &err
 }
 
 // GiveMark sends a mark of this catalog with the reply to the call that ctx belongs to, unless the caller has a later one.
 // The caller's marks that this catalog lacks stay, or one more store would have its earlier files denied.
+// A catalog with no witnesses gives none. It acknowledges nothing, and may be a copy on which a restore is being rehearsed.
 func (n *Node) GiveMark(ctx context.Context, mark group.Mark) {
 	marks, keeps := marksOf(ctx)
 	g := n.Catalog.Generation()
-	if !keeps || mark.Generation == 0 || !g.Knows(mark) {
+	if !keeps || mark.Generation == 0 || len(g.Witnesses()) == 0 || !g.Knows(mark) {
 		return
 	}
 	reply := api.NewMark{Mark: api.ClientMark{Mark: mark, Loss: g.LastLoss().At, BehindMS: g.BehindMS()}}

@@ -134,6 +134,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	s.reportAges(v, &r)
 	s.tagging.Report(v, &r, s.sumsNewsOf)
 	s.reportWait(v, &r)
+	s.warnOfSilentWitnesses(v, &r)
 	s.reportLostLists(v, &r)
 	s.ReportUnprotected(&r)
 	r.Hosts = fittingAReply(r.Hosts)

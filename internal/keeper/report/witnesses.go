@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -38,4 +39,12 @@ func namesAtRisk(v *view.View, list group.Holders, code erasure.Code) string {
 		}
 	}
 	return ""
+}
+
+// warnOfSilentWitnesses leaves it to [Service.reportWait] once they have been given up.
+func (s *Service) warnOfSilentWitnesses(v *view.View, r *api.SwarmReport) {
+	if v.Phase == view.Complete && !s.IsWitnessed(v) && !v.LostWitnesses() {
+		r.Warnings = append(r.Warnings, "too many of the hosts that witness the catalog are silent, so an unknown file and the latest version of any name are unavailable. "+
+			"No witness can be replaced until some are back, and stores will stop once over half are away. Bring them back, and stop no others")
+	}
 }
