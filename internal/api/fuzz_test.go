@@ -30,7 +30,7 @@ func typesOf(call any) []reflect.Type {
 var calls = []any{
 	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, DiscardSlot, SealShelf, Inventory, Describe, ListDamage, ScrubShelf,
 	DropShelf, CopySlots, ListSuccessor, AskSuccessor, AskOtherShelves, ProveSuccessor, RestoreTrash, SinceScrub, ListDrops, ShowDrop, PurgeShelf, DescribeTrashed, AskNeeded, AskHoles,
-	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet, GiveVoucher,
+	Rebuild, AwaitRebuild, ShowOrders, ShowProgress, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, Unpinged, AdoptSet, GiveVoucher,
 	ListSeeds, ShowKeepers, SaveRoster, ShowRoster, Locate, AssembleSlot, RelayStripe, GiveBlocks,
 	Hello, Join, Clock, Offer, Renew, BeginCommit, Replace, Commit, ConfirmCopy, Abandon, Reserve, Unreserve, Lookup, Complain,
 	ReadName, ListNames, ListHeads, QueueForName, SaveCommitNote, ShowCommitNotes,
