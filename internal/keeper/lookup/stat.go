@@ -138,7 +138,7 @@ func unlistedError(format string, args ...any) error {
 func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []api.SlotReport, state string) {
 	code, counts := c.record.Code, map[string]int{}
 	overdue := time.Now().Add(-s.Settings.ProofPeriod() - s.Deadline.ProofLimit())
-	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
+	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, c.record.Seats)
 	if c.record.Unproved.Count() > 0 { // A first proof reaches the record only together with the group's others.
 		c.record = c.record.Clone()
 		for i, at := range proved {
@@ -313,7 +313,7 @@ func fileState(v *view.View, code erasure.Code, held, lost int) string {
 var lastProofsCall = rpc.Call[api.TicketID, []int64]{Path: "/v1/keepers/last-proofs", From: identity.Keeper}
 
 // lastProofs returns when each slot of a file last passed a proof here, in
-// milliseconds since 1970, or zero. After those comes the time now, since this clock may be wrong.
+// milliseconds since 1970, or zero. After those comes the time now, since this clock may be wrong, and then each slot's holder.
 func (s *Service) lastProofs(_ context.Context, _ rpc.Caller, file api.TicketID) ([]int64, error) {
 	rec, ok := s.Catalog.Group(file.Group)
 	if !ok {
@@ -324,7 +324,11 @@ func (s *Service) lastProofs(_ context.Context, _ rpc.Caller, file api.TicketID)
 		times[i] = max(0, s.intake.FirstProof(file, seat.Host).UnixMilli(), s.repair.MoveProof(rec.ID, seat.Host).UnixMilli())
 		times[i] = max(times[i], s.DateMS(s.members.MonitorOf(seat.Host).LastProofOf(rec.ID, file.Offset)))
 	}
-	return append(times, time.Now().UnixMilli()), nil
+	times = append(times, time.Now().UnixMilli())
+	for _, seat := range rec.Seats {
+		times = append(times, int64(seat.Host))
+	}
+	return times, nil
 }
 
 // byOurClock corrects the n dates of a reply to [lastProofsCall] that has just come. The reply is empty if that keeper lacks the group.
@@ -342,7 +346,8 @@ func byOurClock(reply []int64, n int, asked time.Time) []int64 {
 
 // gatherLastProofs asks every keeper that can be called. A late one is not worth waiting for if the
 // others know of a proof of every slot. But of a new file's proofs only one keeper knows.
-func (s *Service) gatherLastProofs(ctx context.Context, v *view.View, file api.TicketID, n int) []time.Time {
+func (s *Service) gatherLastProofs(ctx context.Context, v *view.View, file api.TicketID, holders []group.Seat) []time.Time {
+	n := len(holders)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	others := slices.DeleteFunc(v.Others(), func(other rpc.Peer) bool {
@@ -367,7 +372,8 @@ func (s *Service) gatherLastProofs(ctx context.Context, v *view.View, file api.T
 		case reply := <-replies:
 			waiting--
 			for i, ms := range reply[:min(n, len(reply))] {
-				if t := time.UnixMilli(ms).UTC(); ms > 0 && t.After(times[i]) {
+				moved := len(reply) > 2*n && reply[n+1+i] != int64(holders[i].Host) // That keeper's record may be later than the caller's.
+				if t := time.UnixMilli(ms).UTC(); ms > 0 && !moved && t.After(times[i]) {
 					times[i] = t
 				}
 			}

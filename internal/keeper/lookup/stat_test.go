@@ -38,7 +38,7 @@ func TestStatWaitsForTheOnlyKeeperThatKnowsOfAProof(t *testing.T) {
 			})
 			v.Keepers = append(v.Keepers, catalog.Keeper{Peer: other.Peer})
 		}
-		for i, got := range k.gatherLastProofs(t.Context(), v, api.TicketID{}, 2) {
+		for i, got := range k.gatherLastProofs(t.Context(), v, api.TicketID{}, make([]group.Seat, 2)) {
 			if !got.Equal(proved) {
 				t.Errorf("slot %d was last proved at %v", i, got)
 			}
@@ -144,7 +144,7 @@ func TestAnotherKeepersWrongClockChangesNoLastProof(t *testing.T) {
 				return []int64{proved.Add(wrongBy).UnixMilli(), 0, time.Now().Add(wrongBy).UnixMilli()}, nil
 			})
 			v := &view.View{Self: k.ID(), Keepers: []catalog.Keeper{{Peer: other.Peer}}}
-			if got := k.gatherLastProofs(t.Context(), v, api.TicketID{}, 2); got[0].Sub(proved).Abs() > time.Second || !got[1].IsZero() {
+			if got := k.gatherLastProofs(t.Context(), v, api.TicketID{}, make([]group.Seat, 2)); got[0].Sub(proved).Abs() > time.Second || !got[1].IsZero() {
 				t.Errorf("with a clock that is wrong by %v, a proof at %v and none are given as %v", wrongBy, proved, got)
 			}
 		}
@@ -196,5 +196,20 @@ func TestAGroupThatAFastKeeperOpenedIsNotProvedInTheFuture(t *testing.T) {
 	})
 	simtest.RunNamed(t, "and no proof is known", func(t *testing.T) {
 		check(t, provedBy(statOfFastGroup(t, wait/2, wait, false), time.Now().Add(-wait)))
+	})
+}
+
+func TestAHostIsNotGivenItsSuccessorsProof(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := keepertest.Empty(t)
+		k, other := serviceOn(s), rpctest.Start(t, s.Network.Keeper())
+		lastProofsCall.Handle(other.Server, func(context.Context, rpc.Caller, api.TicketID) ([]int64, error) {
+			now := time.Now().UnixMilli()
+			return []int64{now, now, now, 1, 3}, nil
+		})
+		v := &view.View{Self: k.ID(), Keepers: []catalog.Keeper{{Peer: other.Peer}}}
+		if got := k.gatherLastProofs(t.Context(), v, api.TicketID{}, []group.Seat{{Host: 1}, {Host: 2}}); got[0].IsZero() || !got[1].IsZero() {
+			t.Errorf("the second seat has moved, and the last proofs are %v", got)
+		}
 	})
 }

@@ -92,7 +92,7 @@ const usualWitnesses = 47
 func (v *View) ChooseWitnesses(code erasure.Code, ok func(*Host) bool) (list group.Holders) {
 	var hosts, guests []*Host
 	for h := range v.All() {
-		if h.Record.Standing != api.Good || !ok(h) {
+		if h.Record.Standing != api.Good && !v.isReturningWitness(h) || !ok(h) {
 			continue
 		} else if h.Guest {
 			guests = append(guests, h)
@@ -119,6 +119,12 @@ func (v *View) ChooseWitnesses(code erasure.Code, ok func(*Host) bool) (list gro
 	}
 	slices.SortFunc(list, func(a, b group.Holder) int { return bytes.Compare(a.Host[:], b.Host[:]) })
 	return list
+}
+
+// isReturningWitness reports whether a witness answers again after an outage, and has yet to prove its shelves. It must keep its
+// place: such hosts are enough to let the list be replaced, and the few that had stayed would else be all of it.
+func (v *View) isReturningWitness(h *Host) bool {
+	return h.Record.Standing == api.Gone && !h.StatusAt.IsZero() && !h.Stale && !h.Record.SentAway && !h.Revoked && v.Generation.Witnesses().Has(h.Record.Peer.ID)
 }
 
 // lengthToOutlastAMachine returns how many of some hosts make the longest list that could lose any two machines, or failing that one.

@@ -50,6 +50,9 @@ func (s *Service) Tick(v *view.View) {
 	if len(old) == 0 && g.Unfounded() && len(next) < s.CodeForNewFiles().N {
 		return // Nothing is stored or believed yet, and so few hosts could take the quorum with them.
 	}
+	if len(next) < len(old) && !v.Witnessed.After(lately) && !slices.ContainsFunc(old, s.isRevoked) {
+		return // Calls have shown that the witnesses are back, and the view that next was chosen from has yet to.
+	}
 	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next, s.CodeForNewFiles()).After(lately)) {
 		s.Tasks.Start(renewTask, nil, func(ctx context.Context) error { return s.replace(ctx, g, next) })
 	}
