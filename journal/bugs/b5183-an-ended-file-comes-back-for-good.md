@@ -21,4 +21,4 @@ A guest's shelf under a revoked label still makes no record, and so cannot end: 
 One write for such a group. A lying holder can put the end of its slots off.
 
 ## Tests
-`TestAnEndedFileDoesNotComeBackForGoodAfterALostCatalog` and `TestAShorterTermThatOneHostHasShownEndsNoFile` in `internal/keeper/tests/terms`. It has not been rerun on real processes.
+`TestAnEndedFileDoesNotComeBackForGoodAfterALostCatalog` and `TestAShorterTermThatOneHostHasShownEndsNoFile` in `internal/keeper/tests/terms`. In one rerun on real processes the warning ended, and `host leave` and the revocation passed.
