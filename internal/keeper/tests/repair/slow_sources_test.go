@@ -23,6 +23,22 @@ func limitLink(s *rig.Swarm, h *rig.Node, rate int64) {
 	s.Start(h)
 }
 
+// isRebuilt reports whether a file that lost all but the first two of its holders has every slot again.
+// A survivor whose link needs over a grace for a test read fails each, so its slot may be suspect though it has been proved (B5653).
+func isRebuilt(s *rig.Swarm, f rig.File, holders []*rig.Node) bool {
+	report, err := s.Client.Stat(s.Context(), f.Cid)
+	s.Must(err)
+	for i, slot := range report.Slots {
+		lost := slices.ContainsFunc(holders[2:], func(h *rig.Node) bool { return h.Self.ID() == slot.Host })
+		disputed := i < 2 && slot.Host == holders[i].Self.ID() && slot.State == "suspect" && s.AnyStatus().HostsDisputed > 0
+		if lost || slot.State != "held" && !(disputed && time.Since(slot.LastProof) < time.Duration(s.Deadline)) {
+			s.Logf("slot %d is %s on %.8s, and was proved at %v", i, slot.State, slot.Host, slot.LastProof)
+			return false
+		}
+	}
+	return len(report.Slots) == len(holders)
+}
+
 // B1421: the slow link can send its slot in a fifth of the deadline, but rebuilds shared it until each was given up.
 func TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceIsSlow(t *testing.T) { loseAllButASlowSource(t, 0) }
 
@@ -43,7 +59,7 @@ func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing
 		rig.Stop(holders[2:]...)
 		time.Sleep(deadline)
 		var late error
-		if slices.ContainsFunc(s.Holders(f), func(h *rig.Node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
+		if !isRebuilt(s, f, holders) {
 			late = errors.New("the file is not whole after a deadline")
 		}
 		knownbug.Shows(t, "B2131", late)
@@ -63,7 +79,7 @@ func TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow(t *testing.T) {
 		time.Sleep(2 * s.Deadline.Grace())
 		rig.Stop(holders[2:]...)
 		time.Sleep(deadline)
-		if slices.ContainsFunc(s.Holders(f), func(h *rig.Node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
+		if !isRebuilt(s, f, holders) {
 			t.Error("the file is not whole after a deadline")
 		}
 	})
@@ -85,7 +101,7 @@ func loseAllButASlowSource(t *testing.T, later time.Duration) {
 		time.Sleep(later)
 		rig.Stop(holders[7:]...)
 		time.Sleep(deadline - later)
-		if slices.ContainsFunc(s.Holders(f), func(h *rig.Node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
+		if !isRebuilt(s, f, holders) {
 			t.Error("the file is not whole after a deadline")
 		}
 	})
