@@ -1,6 +1,6 @@
 # B3430: `drill model` lets only one keeper use each host, except after a large loss
 
-Status: open. Effect: tests.
+Status: fixed.
 
 ## How it showed
 `drill model --targets-storm --hosts 1000 --keepers 8 --shelf-size 562MB --groups 14345 --files 117 --hard-disks --age 8 --seed 1` left 21,158 shelves late in plain churn, some by two hours. With one keeper none was late.
@@ -11,5 +11,14 @@ So the others never see that. Real hosts answer a ping in every beat.
 
 To give every keeper first call in the calm left no shelf late, but had 234,306 orders refused, where there had been 7,704. That was not kept.
 
-## Known issue
-With several keepers and large shelves, `drill model` heals ordinary churn too slowly. Give it `--keepers 1` for those figures.
+## Fix
+In a calm step the keepers now take turns. Each has first call, and the hosts speak again before the next one plans. A storm's steps are one beat long, and are as before.
+
+With the command above, the code before the fix had 34 shelves late in churn, the longest after 33 minutes, and 1,735 orders refused. After it none was late, the longest took 11 minutes, and 2,206 were refused, over a larger storm.
+
+## Cost
+Keepers no longer plan side by side in the calm, so a model with several uses fewer cores then. That run took 119 s of processor, where it took 91, with 9% more shelves to heal.
+
+## Tests
+`TestChurnHealsAsSoonUnderEightKeepersAsUnderOne`. The expected failure compared the longest repair of one seed, but under one keeper that is 15 to 23 minutes by the seed alone. After the fix its seed gave 20 minutes against 15, and three others 11 against 23, 15 against 23 and 15 against 20.
+It now adds up three seeds, and also counts the refused orders: 4,000 to 5,300 in each before, and at most 6 after. It is those that fail it without the fix.

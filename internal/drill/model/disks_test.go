@@ -1,10 +1,9 @@
 package model
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // tinyStorm has the target's weight for each host, in fewer shelves.
@@ -44,16 +43,20 @@ func TestChurnAgesASwarmBeforeItsStorm(t *testing.T) {
 	}
 }
 
+// B3430. The longest repair of one run varies twofold with the seed, so several are added up.
 func TestChurnHealsAsSoonUnderEightKeepersAsUnderOne(t *testing.T) {
-	p := TargetsStorm()
-	p.Seed, p.Hosts, p.Groups, p.ShelfSize, p.Cheats, p.Disks.Hard = 1, 100, 1434, 562e6, 0, true
-	p.Days, p.FirstStorm, p.Keepers = 4, -1, 1
-	one, _ := run(t, p)
-	p.Keepers = 8
-	eight, _ := run(t, p)
-	var broken error
-	if eight.Calm.Longest > one.Calm.Longest*5/4 {
-		broken = fmt.Errorf("it took %v, and under one %v", eight.Calm.Longest, one.Calm.Longest)
+	under := func(keepers int) (longest time.Duration, refused int) {
+		for seed := range uint64(3) {
+			p := TargetsStorm()
+			p.Seed, p.Hosts, p.Groups, p.ShelfSize, p.Cheats, p.Disks.Hard = seed+1, 100, 1434, 562e6, 0, true
+			p.Days, p.FirstStorm, p.Keepers = 4, -1, keepers
+			r, _ := run(t, p)
+			longest, refused = longest+r.Calm.Longest, refused+r.Refused
+		}
+		return longest, refused
 	}
-	knownbug.Shows(t, "B3430", broken)
+	one, _ := under(1)
+	if eight, refused := under(8); eight > one*5/4 || refused > 500 {
+		t.Errorf("it took %v with %d orders refused, and under one keeper %v", eight, refused, one)
+	}
 }

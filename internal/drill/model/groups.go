@@ -67,7 +67,7 @@ func (w *world) populate() error {
 		}
 		w.open(g, hosts)
 	}
-	w.takeStatuses()
+	w.takeStatuses(0)
 	return nil
 }
 

@@ -127,12 +127,11 @@ func (w *world) stir(h *host) {
 	}
 }
 
-// takeStatuses has the hosts speak of themselves. Planners hear of it a step later.
-func (w *world) takeStatuses() {
+// takeStatuses has the hosts speak of themselves, after some keeper's turn in a step.
+func (w *world) takeStatuses(turn int) {
 	// A planner heeds only a word that is later than its own last dealings.
-	asOf := w.wallTime().Add(time.Nanosecond)
-	// That nothing has changed is news too, to keepers that wait for their turn at a
-	// host. In the calm, those whose turn it is have link enough.
+	asOf := w.wallTime().Add(time.Duration(1 + turn))
+	// That nothing has changed is news too, to keepers that wait for their turn at a host.
 	if w.storm.raging() {
 		for _, h := range w.hosts {
 			if h != nil {

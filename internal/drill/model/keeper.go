@@ -56,7 +56,9 @@ func (k *keeper) dispatch() {
 	swarm := k.swarm
 	swarm.Group, swarm.Link = k.record, k.Link.BytesPerSecond()
 	swarm.Standbys = k.standbysOf
-	swarm.Planner, swarm.Planners = k.number, k.Keepers
+	if k.storm.raging() {
+		swarm.Planner, swarm.Planners = k.number, k.Keepers
+	}
 	k.planned, k.queue = k.planner.Dispatch(k.wallTime(), swarm, k.queue)
 }
 

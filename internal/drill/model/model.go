@@ -126,11 +126,19 @@ func (w *world) step() {
 		k.settle()
 	}
 	w.reviewBacklog()
-	w.eachKeeper((*keeper).dispatch)
-	for _, i := range w.rng.Perm(len(w.keepers)) { // so that none wins every race for a host
-		w.keepers[i].order()
+	// In a storm's beat, all keepers plan from the same statuses. A calm step has a dozen beats, and so a status of each host for each keeper.
+	raging := w.storm.raging()
+	if raging {
+		w.eachKeeper((*keeper).dispatch)
 	}
-	w.takeStatuses()
+	for turn, i := range w.rng.Perm(len(w.keepers)) { // so that none wins every race for a host
+		if !raging {
+			w.keepers[i].dispatch()
+		}
+		if w.keepers[i].order(); !raging || turn == len(w.keepers)-1 {
+			w.takeStatuses(turn)
+		}
+	}
 	w.reviewStorm()
 }
 
