@@ -176,7 +176,7 @@ func (n *Node) Start() {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p := &process{sockets: n.Sockets(), stop: stop}
-	log := slog.New(untilDeath{n.swarm.log.With("node", n.Name).Handler(), p.sockets})
+	log := slog.New(untilDeath{n.swarm.log.With("node", n.Name).Handler(), p.sockets, n.swarm})
 	listener, hasRun, disk := p.sockets.Listen(n.Port), n.hasRun, n.Disk()
 	n.process, n.hasRun = p, true
 	p.Process = seeded.Go(n.Name, func() {
@@ -298,6 +298,7 @@ func (n *Node) setPaused(paused bool, signal func()) {
 type untilDeath struct {
 	slog.Handler
 	sockets *simnet.Sockets
+	swarm   *Swarm
 }
 
 func (h untilDeath) Enabled(ctx context.Context, level slog.Level) bool {
@@ -308,10 +309,12 @@ func (h untilDeath) Enabled(ctx context.Context, level slog.Level) bool {
 func (h untilDeath) Handle(ctx context.Context, r slog.Record) error {
 	if strings.HasPrefix(r.Message, "http: panic") {
 		panic(r.Message)
+	} else if r.Message == "shelf moved" && h.swarm.OnSwap != nil {
+		h.swarm.noteSwap(r)
 	}
 	return h.Handler.Handle(ctx, r)
 }
 
 func (h untilDeath) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return untilDeath{h.Handler.WithAttrs(attrs), h.sockets}
+	return untilDeath{h.Handler.WithAttrs(attrs), h.sockets, h.swarm}
 }

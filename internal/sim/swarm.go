@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simetcd"
@@ -33,6 +34,8 @@ type Config struct {
 	Regions  int       // zero for hosts without a label
 	Link     int64     // of each host, in bytes a second
 	Log      io.Writer `json:"-"`
+	// OnSwap, if not nil, hears of each seat that a keeper logs as moved. It needs a Log.
+	OnSwap func(group.ShelfID, *Node) `json:"-"`
 
 	// Invitations is how many the invited hosts are spread over. With none the network is open.
 	Invitations int
@@ -44,6 +47,8 @@ type Config struct {
 	PartSize int64 `json:",omitzero"`
 	// Space is what each host offers, in bytes. Zero is its whole disk.
 	Space int64 `json:",omitzero"`
+	// Spaces, if there are any, are what the hosts offer instead, in turn.
+	Spaces []int64 `json:",omitzero"`
 	// Terms are those that the set allows.
 	Terms settings.Terms `json:",omitzero"`
 }
@@ -147,6 +152,9 @@ func (s *Swarm) AddHost() *Node {
 	i := len(s.Hosts)
 	n := s.newNode(fmt.Sprint("host-", i+1), identity.NewAnyone(s.Admin.Network()), address(2, i))
 	n.Link, n.Limit, n.Space = s.Link, s.Link, s.Space
+	if len(s.Spaces) > 0 {
+		n.Space = s.Spaces[i%len(s.Spaces)]
+	}
 	if s.Regions > 0 {
 		n.Region = fmt.Sprint("region-", 1+i%s.Regions)
 	}

@@ -1,6 +1,6 @@
 # B2461: the drill's judge can take two losses of a slot for one late repair
 
-Status: open. Effect: tests.
+Status: partly fixed. Effect: tests.
 
 ## How it showed
 Seeds 172611 and 170141 of the simulator broke `repaired`. A model traced them, and each loss had been repaired within its deadline.
@@ -11,9 +11,15 @@ Seeds 172611 and 170141 of the simulator broke `repaired`. A model traced them, 
 - In 170141 a slot moved from a mostly-down host at minute 41. Half of the hosts went at 58, its successor among them, and at 64 the seat went back to the first host, as a last resort. The judge dates that from minute 22, when that host first went down.
 - Seed 9600248 showed the second case at 47b84539. The slot moved at minute 30, and its successor went at 48. At 56 only two of the group's 24 holders were up, and the mostly-down host took the slot back from its trash. The judge dates that from minute 14. The seed fails alike at f8d5595a.
 
-## Why it is open
-The second is on purpose: [the excuse for it was taken back](../taking-back-excuses.md), and cases of `TestVerdicts` hold the judge to that.
-To excuse the first, the judge would have to believe that a slot on a disk had its seat, with no report that says so. It would then miss a rebuilt slot that no keeper knows of. A fix must have the drill record more reports.
+## Fix
+The simulator records each seat that a keeper logs as moved. A loss ends there if the disks show that the new host then served the slot, just as it would at a report. That mends the first case.
+
+## What is left
+The second is on purpose: [the excuse for it was taken back](../taking-back-excuses.md), and cases of `TestVerdicts` hold the judge to that. No rule can pass it and be as strict.
+On real processes no moves are recorded, so the first case can still show there, if no `stat` of the file succeeds between the two losses.
 
 ## Tests
-Expected failure: `TestTwoLossesOfASlotAreNotTakenForOne` in `drill/verdict`.
+`TestTwoLossesOfASlotAreNotTakenForOne` in `drill/verdict`. Expected failure: `TestASeatThatGoesBackAsALastResortIsLostAnew`.
+
+## Known issue
+A seed can break `repaired` when a seat goes back to a host that is mostly down, as a last resort, though each loss healed in time.

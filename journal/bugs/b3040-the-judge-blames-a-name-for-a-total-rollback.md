@@ -1,6 +1,6 @@
 # B3040: the drill's judge blames a name for a rollback of every node
 
-Status: open. Effect: tests.
+Status: fixed.
 
 ## How it showed
 Seed 3040011 of the simulator broke `names`, as one of 100 fresh seeds. All 15 nodes, hosts and keepers, went back to before the name's first write, while its writers were at work. They then wrote version 1 again.
@@ -8,12 +8,10 @@ Seed 3040011 of the simulator broke `names`, as one of 100 fresh seeds. All 15 n
 ## Cause
 No node had anything left of the earlier versions, so none could know of them. `remembered` excuses that for files, and `names` has no such rule.
 
-## Why it is open
-`names` had such a rule (2ed4523c). It was [taken back](../taking-back-excuses.md), since it could hide a fault of the product, and a test of the judge now demands a violation here.
-A safe rule must show from the disks that no slot or commit note of the lost versions is left, as `remembered` does for files. The record does not say which slots are a name's.
+## Fix
+An earlier rule (2ed4523c) was [taken back](../taking-back-excuses.md), since it did not look at the disks. The record now says to which moment a rollback went.
+A write is not owed if it ended after that moment, one rollback took every keeper and every host that had run since, and no disk has any slot left that came in between.
+That covers a name's slots without knowing which they are. The cases that demand a violation after other rollbacks are unchanged.
 
 ## Tests
-`TestANameMayBeginAgainOnceEveryNodeHasForgottenIt` in `internal/drill/verdict` is expected to fail.
-
-## Known issue
-A seed with `name-writers` during a `rollback` of every node can fail though the product is right.
+`TestANameMayBeginAgainOnceEveryNodeHasForgottenIt` in `internal/drill/verdict` has the excuse, and five near stories that are still blamed.

@@ -9,8 +9,8 @@ Seed 3040076 of the simulator broke `not-robbed`, as one of 100 fresh seeds. A s
 `checkNotRobbed` looked for a lawful successor only among the shelves that came later than the stand-in's. No standby was involved.
 
 ## Fix
-An older shelf counts too, if its host may have the seat, lies, and ran between the last report of the stand-in and the making of the next holder's shelf.
-The cost: while such a liar has such a shelf, the judge cannot see one stand-in being replaced by another. It already could not if the liar's shelf was the newer.
+An older shelf counts too, if its host may have the seat, lies, and was given the seat since the last report of the stand-in. The simulator records that from the keepers' logs.
+At first it was enough that such a liar had run, which hid the replacement of one stand-in by another.
 
 ## Tests
-"A guest may give way to a liar, which loses the seat before any report", and the four cases after it, in `internal/drill/verdict`.
+"A guest may give way to a liar, which loses the seat before any report", and the six cases after it, in `internal/drill/verdict`.

@@ -21,6 +21,7 @@ type Disk struct {
 	host   string
 	folder Folder
 	report func(record.Sweep)
+	sizes  map[sized]int64 // as last reported; nil unless sizes are wanted
 
 	mu      sync.Mutex
 	shelves map[string]*shelf // by file name
@@ -30,7 +31,11 @@ type Disk struct {
 }
 
 // shelf is what was last seen in one file.
-type shelf struct{ spots []Spot }
+type shelf struct {
+	name  record.Shelf
+	spots []Spot
+	bytes int64 // of the disk
+}
 
 // NewDisk returns a ledger of the shelves in a folder, which reports each change.
 func NewDisk(host string, folder Folder, report func(record.Sweep)) *Disk {
@@ -105,9 +110,9 @@ func (d *Disk) sweep(thorough bool) error {
 		if was != nil && change == Changing && !thorough {
 			trusted = was.spots
 		}
-		if spots, err := scan(d.folder, name, trusted); err == nil {
-			now[name] = &shelf{spots}
-			if made, ok := shelfNamed(name); ok && was == nil && !sweep.First {
+		if found, err := scan(d.folder, name, trusted); err == nil {
+			now[name] = found
+			if made, ok := shelfNamed(name); ok && IsShelf(name) && was == nil && !sweep.First {
 				sweep.Made = append(sweep.Made, made)
 			}
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -119,17 +124,21 @@ func (d *Disk) sweep(thorough bool) error {
 		before, after := asOne(d.trash), asOne(trash)
 		sweep.Trashed, sweep.Emptied = onlyIn(after, before), onlyIn(before, after)
 	}
+	if d.sizes != nil {
+		sweep.Sizes = d.changedSizes(shelves, trash)
+	}
 	sweep.Span = record.Since(max(d.last, unchanged))
-	if sweep.First || len(sweep.Gained)+len(sweep.Lost)+len(sweep.Trashed)+len(sweep.Emptied)+len(sweep.Made) > 0 {
+	if sweep.First || len(sweep.Gained)+len(sweep.Lost)+len(sweep.Trashed)+len(sweep.Emptied)+len(sweep.Made)+len(sweep.Sizes) > 0 {
 		d.report(sweep)
 	}
 	d.shelves, d.trash, d.last, d.missed = shelves, trash, began, len(sweep.Emptied) > 0
 	return nil
 }
 
-// shelfNamed returns the shelf that a file's name stands for. One in the trash is none.
+// shelfNamed returns the shelf that a file's name stands for, in the trash or out of it.
 func shelfNamed(name string) (record.Shelf, bool) {
-	digits, number, _ := strings.Cut(strings.TrimSuffix(name, ".shelf"), "-")
+	name, _, _ = strings.Cut(name, ".")
+	digits, number, _ := strings.Cut(name, "-")
 	id, badID := group.ParseID(digits)
 	index, badIndex := strconv.Atoi(number)
 	return record.Shelf{Group: record.Name(id[:]), Index: index}, badID == nil && badIndex == nil

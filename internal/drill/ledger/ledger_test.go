@@ -122,3 +122,32 @@ func TestTheLastSweepTellsARenamedFileFromADestroyedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestSizesFollowAShelfThroughTheTrash(t *testing.T) {
+	dir := t.TempDir()
+	name := filepath.Join(dir, group.NewID().String()+"-1")
+	bytesIn := map[bool]int64{} // by whether that is the trash
+	disk := NewDisk("host", Dir(dir), func(s record.Sweep) {
+		for _, size := range s.Sizes {
+			bytesIn[size.Trash] = size.Bytes
+		}
+	})
+	disk.ReportSizes()
+	for i, step := range []struct {
+		change         func() error
+		shelf, trashed bool
+	}{
+		{func() error { return writeShelf(name + ".shelf") }, true, false},
+		{func() error { return os.Rename(name+".shelf", name+".a.0.trash") }, false, true},
+		{func() error { return os.Rename(name+".a.0.trash", name+".a.60.trash") }, false, true},
+		{func() error { return os.Remove(name + ".a.60.trash") }, false, false},
+	} {
+		if err := disk.Alter(func([]Spot) error { return step.change() }); err != nil {
+			t.Fatal(err)
+		}
+		const slots = 3 * 10_000
+		if bytesIn[false] >= slots != step.shelf || bytesIn[true] >= slots != step.trashed {
+			t.Errorf("after step %d the shelf has %d bytes, and the trash %d", i, bytesIn[false], bytesIn[true])
+		}
+	}
+}

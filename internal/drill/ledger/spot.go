@@ -38,7 +38,7 @@ func (d *Disk) spots() (all []Spot) {
 
 // scan finds the good slots in a shelf's file. Of those in trusted it checks
 // only that they still have their headers.
-func scan(folder Folder, name string, trusted []Spot) (spots []Spot, err error) {
+func scan(folder Folder, name string, trusted []Spot) (*shelf, error) {
 	digits, _, _ := strings.Cut(name, "-")
 	id, err := group.ParseID(digits)
 	if err != nil {
@@ -49,9 +49,14 @@ func scan(folder Folder, name string, trusted []Spot) (spots []Spot, err error) 
 		return nil, err
 	}
 	defer file.Close()
+	found := new(shelf)
+	if found.bytes, err = file.Allocated(); err != nil {
+		return nil, fmt.Errorf("the size of %s: %w", name, err)
+	}
+	found.name, _ = shelfNamed(name)
 	for at := int64(slotsAt); ; {
 		if at, err = file.NextData(at); err == io.EOF {
-			return spots, nil
+			return found, nil
 		}
 		spot := Spot{GroupID: id, File: name, folder: folder}
 		if at -= at % slot.Align; err == nil {
@@ -59,7 +64,7 @@ func scan(folder Folder, name string, trusted []Spot) (spots []Spot, err error) 
 		}
 		switch {
 		case err == nil:
-			spots = append(spots, spot)
+			found.spots = append(found.spots, spot)
 			at += spot.Entry.Layout().Span()
 		case errors.Is(err, slot.ErrAbsent) || errors.Is(err, slot.ErrDamaged):
 			at += slot.Align

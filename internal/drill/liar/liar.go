@@ -77,6 +77,8 @@ type Config struct {
 	// Told, if not nil, hears of each lie that was sent in full or, for a
 	// trickle or a stall, begun.
 	Told func(Vice, group.ID)
+	// Ordered, if not nil, hears of each call that begins or follows a rebuild.
+	Ordered func(group.ShelfID)
 }
 
 // Host stands between a real host and all who call it.
@@ -196,10 +198,19 @@ func (h *Host) league() *League { return h.conduct.Load().League }
 
 func (h *Host) rebuild(ctx context.Context, from rpc.Caller, order api.RebuildOrder) (rpc.None, error) {
 	h.league().noteOrder(order)
+	if label, err := order.Label.Peek(); err == nil {
+		h.noteOrdered(label.Shelf)
+	}
 	return respond(ctx, h.league(), api.Rebuild.Path, order, func() (rpc.None, error) { return relay(h, api.Rebuild)(ctx, from, order) },
 		func(exchange[api.RebuildOrder, rpc.None]) (rpc.None, error) { // A shelf with nothing on it.
 			return relay(h, api.OpenShelf)(ctx, from, order.Label)
 		})
+}
+
+func (h *Host) noteOrdered(shelf group.ShelfID) {
+	if h.config.Ordered != nil {
+		h.config.Ordered(shelf)
+	}
 }
 
 // Holdings returns the real host's inventory with its labels, as a keeper would get it.
@@ -218,7 +229,7 @@ func (h *Host) inventory(ctx context.Context, from rpc.Caller, req api.Inventory
 }
 
 func (h *Host) awaitRebuild(ctx context.Context, from rpc.Caller, req api.RebuildWait) (api.Progress, error) {
-	if h.viceFor(req.Shelf.Group) == Dawdle {
+	if h.noteOrdered(req.Shelf); h.viceFor(req.Shelf.Group) == Dawdle {
 		return endlessProgress(ctx, req, nil)
 	}
 	return relay(h, api.AwaitRebuild)(ctx, from, req)

@@ -91,6 +91,7 @@ func (s *strike) failDisk(n *node, f diskFailure) func(bool) error {
 		if bad {
 			hook = f.hook(s.rng.Uint64())
 		}
+		n.failing = bad
 		n.simulated().SetDiskHook(hook)
 		n.simulated().SetMemberFailed(bad)
 		return nil

@@ -23,6 +23,8 @@ type Kind struct {
 	extra bool
 	// undrawn kinds are not among those that a seed draws at random.
 	undrawn bool
+	// late kinds are undrawn, but for the seeds from [firstLateSeed].
+	late bool
 	// harsh kinds are drawn apart from the others, by [Simulation.harshen].
 	harsh bool
 	// whole kinds have a client store a file of over 256 KiB, and need it in one piece.
@@ -158,6 +160,10 @@ var Kinds = []Kind{
 	{Name: "host-outlasts-terms", Text: "k hosts are off for three deadlines, which is over three of the shorter terms", inject: hostsOutlastTerms, lasts: 3, needs: simulator, added: true, undrawn: true},
 	{Name: "publisher", Text: "snapshots are stored for five terms, in a small swarm that has room for two", inject: publisher, lasts: 3, needs: simulator, added: true, undrawn: true},
 
+	ofLimits("strain-dwindle", "hosts die until two seats of each group can have none, and then another gets an empty disk, which is full for a while", dwindle, 3.5),
+	ofLimits("strain-keeper-down", "a keeper is down for three deadlines, and the fullest host dies", fullestDiesWithKeeperDown, 3),
+	ofLimits("strain-restart", "the fullest hosts die as all keepers restart", fullestDieInRestart, 3),
+
 	{Name: "thief-orders", Text: "a stolen keeper's key gives hosts orders, before and after it is removed", inject: stolenKeyOrders, lasts: 0.6, extra: true},
 	{Name: "thief-expires", Text: "among them are orders to end shelves: permanent ones, mixed ones, and those that it has listed as temporary", inject: stolenKeyOrders, lasts: 0.6, needs: simulator, added: true, undrawn: true},
 	{Name: "thief-lies", Text: "a stolen keeper's key lies to clients", inject: stolenKeyLies, lasts: 0.6, extra: true},
@@ -165,7 +171,7 @@ var Kinds = []Kind{
 	{Name: "keeper-kill", Text: "a keeper is killed, and started again later", inject: keeperOut(kill), wide: true},
 	{Name: "keeper-blind", Text: "one keeper, or all, is cut off from most hosts", inject: keeperBlind, wide: true, needs: cuts},
 	{Name: "keeper-blind-hours", Text: "all keepers are cut off from most hosts for four to six deadlines", inject: keepersBlindForHours, wide: true, needs: cuts | simulator, added: true, undrawn: true},
-	{Name: "keeper-clocks", Text: "the keepers' dates are out by minutes or years, and keep jumping", inject: keepersWrongDates, lasts: 3, needs: simulator, added: true, undrawn: true},
+	{Name: "keeper-clocks", Text: "the keepers' dates are out by minutes or years, and keep jumping", inject: keepersWrongDates, lasts: 3, needs: simulator, added: true, undrawn: true, late: true},
 	{Name: "keeper-old-disk", Text: "a keeper comes back with an old disk", inject: keeperOldDisk(one), wide: true},
 	{Name: "keeper-split", Text: "all keepers are cut off from each other", inject: keeperIsolate(all), wide: true, needs: cuts | threeKeepers},
 	{Name: "keeper-pause", Text: "a keeper is frozen", inject: keeperOut(pause), wide: true},
@@ -186,12 +192,16 @@ var Kinds = []Kind{
 	{Name: "exodus", Text: "more than n-k hosts are away, and come back", inject: exodus, wide: true, needs: cuts, extra: true},
 	{Name: "exodus-rollback", Text: "and meanwhile the keepers come back with old or empty disks", inject: exodusWithRollback, wide: true, needs: cuts, extra: true},
 	{Name: "lost-group", Text: "the catalog is lost, and with it all but fewer than k shelves of an open group", inject: lostGroup, wide: true, extra: true},
-	{Name: "false-labels", Text: "the catalog is lost, and a host shows labels for shelves that it has lost or forged, as another returns with strays", inject: falseLabels, wide: true, needs: simulator, added: true, undrawn: true, manyShelves: true},
+	{Name: "false-labels", Text: "the catalog is lost, and a host shows labels for shelves that it has lost or forged, as another returns with strays", inject: falseLabels, wide: true, needs: simulator, added: true, undrawn: true, late: true, manyShelves: true},
 	{Name: "rollback", Text: "any set of keepers and hosts comes back with the disks of one earlier moment", inject: rollback, wide: true, extra: true},
 }
 
 func ofSums(name, text string, inject func(*strike) error, lasts float64) Kind {
 	return Kind{Name: name, Text: text, inject: inject, lasts: lasts, extra: true, added: true, undrawn: true, sums: true}
+}
+
+func ofLimits(name, text string, inject func(*strike) error, lasts float64) Kind {
+	return Kind{Name: name, Text: text, inject: inject, lasts: lasts, needs: simulator, added: true, undrawn: true}
 }
 
 // usualKinds returns those of a run on processes that names none.

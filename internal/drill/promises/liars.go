@@ -43,14 +43,23 @@ func (s *strike) front(host *node, within time.Duration) (mask *liar.Host, _ err
 	return mask, err
 }
 
-// newLiar returns a liar whose wrong answers are recorded, unless out is nil.
+// newLiar returns a liar whose wrong answers and orders to rebuild are recorded, unless out is nil.
 func newLiar(c liar.Config, out *record.Writer) *liar.Host {
 	c.Told = func(vice liar.Vice, id group.ID) {
 		if out != nil && vice != liar.Stall && vice != liar.Swallow {
 			out.Write(record.Record{Lies: []record.Lie{{At: record.Now(), Host: NameOf(c.Self), Group: record.Name(id[:]), Proof: vice == liar.Forge}}})
 		}
 	}
+	c.Ordered = func(id group.ShelfID) {
+		if out != nil {
+			out.Write(record.Record{Orders: []record.Order{{At: record.Now(), Shelf: recordedShelf(id), Host: NameOf(c.Self)}}})
+		}
+	}
 	return liar.New(c)
+}
+
+func recordedShelf(id group.ShelfID) record.Shelf {
+	return record.Shelf{Group: record.Name(id.Group[:]), Index: id.Index}
 }
 
 func (r *run) callers() []*identity.Self {

@@ -42,6 +42,8 @@ type Options struct {
 
 	// NextCode, unless zero, replaces the swarm's code before the load begins. It must have the same k and n.
 	NextCode erasure.Code
+	// Past, unless zero, is what the swarm lives through before the load begins.
+	Past Past
 }
 
 // run is a swarm under test, and all that faults need to get at it.
@@ -54,6 +56,7 @@ type run struct {
 	free     *pool
 	guests   guests
 	toTag    []string                // content IDs; see [run.beginSums]
+	oneWide  sync.Mutex              // held by a fault that can stop the whole swarm
 	oneSet   sync.Mutex              // held while the newest set has a stolen key
 	atEnd    []func(context.Context) // what thieves leave to be recorded; oneSet guards it
 
@@ -126,12 +129,14 @@ func (r *run) enrol(n *node, joined record.Time) {
 	case record.Keeper:
 		r.keepers = append(r.keepers, n)
 	case record.Host:
-		n.disk = newDisk(n.name, n.folder, r.Record)
+		if n.disk = newDisk(n.name, n.folder, r.Record); n.space > 0 {
+			n.disk.ReportSizes()
+		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodes = append(r.nodes, n)
-	r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label, Addr: n.addr.String(), NoEtcd: n.noEtcd, Joined: joined, Invitation: n.invitation, Side: n.side}}})
+	r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label, Addr: n.addr.String(), NoEtcd: n.noEtcd, Joined: joined, Invitation: n.invitation, Side: n.side, Space: n.space}}})
 }
 
 func (r *run) allNodes() []*node {
@@ -170,8 +175,12 @@ func (r *run) play(ctx context.Context) error {
 			return err
 		}
 	}
+	if r.Past != (Past{}) {
+		if err := r.liveThroughPast(ctx); err != nil {
+			return err
+		}
+	}
 	work, ctx := errgroup.WithContext(ctx)
-	var oneWide sync.Mutex
 	var striking sync.WaitGroup
 	for _, step := range steps {
 		striking.Add(1)
@@ -180,8 +189,8 @@ func (r *run) play(ctx context.Context) error {
 			s := &strike{run: r, ctx: ctx, kind: step.Kind.Name, rng: load.NewRand(r.Seed, step.Stream)}
 			s.sleep(time.Duration(step.At * float64(s.deadline())))
 			if step.Kind.wide {
-				oneWide.Lock()
-				defer oneWide.Unlock()
+				r.oneWide.Lock()
+				defer r.oneWide.Unlock()
 			}
 			return s.carryOut(step.Kind.inject)
 		})

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim"
@@ -35,6 +36,7 @@ type Simulation struct {
 
 	NextCode erasure.Code `json:",omitzero"` // as in [Options]
 	InParts  int          `json:",omitzero"` // likewise
+	Past     Past         `json:",omitzero"` // likewise
 }
 
 // Draw returns a seed's plan. If kinds of fault are named, they replace those that
@@ -43,14 +45,20 @@ type Simulation struct {
 // A seed keeps its plan for good. Anything new that it is to choose must come from [randFor].
 func Draw(seed uint64, named ...Kind) Simulation {
 	s := drawOriginal(seed)
-	if seed%weekEvery != 0 { // A week's swarm has no seat for a guest.
+	if !lastsAWeek(seed) { // A week's swarm has no seat for a guest.
 		s.Shape.Invitations, s.Shape.GuestEvery = drawInvitations(randFor(seed, "invitations"))
 		s.Shape.Sides = drawSides(randFor(seed, "sides"), s.Shape.Invitations)
 		s.Shape.Settings.Code = drawLanes(randFor(seed, "lanes"), s.Shape.Settings.Code)
 		s.NextCode = drawNextCode(randFor(seed, "next code"), s.Shape.Settings.Code)
 	}
+	if s.Shape.Invitations == 3 && seed >= firstLateSeed && randFor(seed, "no sides").IntN(2) == 0 {
+		s.Shape.Sides = 0
+	}
+	if seed >= firstFullSeed {
+		s.shapeForLimits(randFor(seed, "limits"))
+	}
 	for _, kind := range Kinds {
-		if kind.added && !kind.undrawn && seed%weekEvery != 0 && randFor(seed, kind.Name).IntN(addedEvery) == 0 {
+		if kind.added && (!kind.undrawn || kind.late && seed >= firstLateSeed) && !lastsAWeek(seed) && randFor(seed, kind.Name).IntN(addedEvery) == 0 {
 			s.faults = append(s.faults, kind)
 		}
 	}
@@ -63,6 +71,9 @@ func Draw(seed uint64, named ...Kind) Simulation {
 	s.Steps, s.faults = plan(seed, possible, s.Least.Deadlines), nil
 	if len(named) == 0 {
 		s.Steps = append(s.Steps, planAdded(seed, drawTerms(seed), s.Least.Deadlines)...)
+	}
+	if len(named) == 0 && seed >= firstFullSeed {
+		s.strain(randFor(seed, "strain"))
 	}
 	s.allowTerms()
 	if slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Kind.manyShelves }) {
@@ -116,7 +127,7 @@ func drawOriginal(seed uint64) Simulation {
 	seconds := deadlines * time.Duration(settings.DefaultDeadline).Seconds()
 	s.Seed, s.Stores, s.Fetches, s.Flood = seed, stores/seconds, fetches/seconds, 20
 	s.Least = record.Least{Deadlines: deadlines, Stores: stores / 4, Fetches: fetches / 4}
-	if seed%weekEvery == 0 {
+	if lastsAWeek(seed) {
 		return s.forAWeek()
 	}
 	drawn := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.undrawn || k.harsh || k.added })
@@ -156,6 +167,11 @@ func (s *Simulation) harshen(rng *rand.Rand) {
 
 // weekEvery is how often a seed runs for over a week.
 const weekEvery = 500
+
+func lastsAWeek(seed uint64) bool { return seed%weekEvery == 0 && seed < firstFullSeed }
+
+// firstLateSeed is the first that may draw the late kinds, or three invitations with no sides. Earlier seeds keep their plans.
+const firstLateSeed = 1_000_000_000
 
 // forAWeek shrinks the swarm, since an idle week costs little but its pings. That is
 // also long enough for a scrub to find rot.
@@ -227,13 +243,16 @@ func (s Simulation) String() string {
 // configs in dir, and returns the checksum of all that crossed the network.
 func (s Simulation) Run(ctx context.Context, dir string, out *record.Writer, trace io.Writer) (checksum uint32, err error) {
 	s.Shape.Log = trace
+	s.Shape.OnSwap = func(id group.ShelfID, to *sim.Node) {
+		out.Write(record.Record{Swaps: []record.Swap{{At: record.Now(), Shelf: recordedShelf(id), Host: NameOf(to.Self)}}})
+	}
 	bed, err := startSimulated(ctx, s.Seed, s.Shape, dir)
 	if err != nil {
 		return 0, err
 	}
 	defer bed.swarm.Close()
 	err = drill(ctx, bed, Options{
-		Seed: s.Seed, Stores: s.Stores, Fetches: s.Fetches, Flood: s.Flood, Least: s.Least, NextCode: s.NextCode, InParts: s.InParts,
+		Seed: s.Seed, Stores: s.Stores, Fetches: s.Fetches, Flood: s.Flood, Least: s.Least, NextCode: s.NextCode, InParts: s.InParts, Past: s.Past,
 		Steps:  append([]Step{}, s.Steps...), // Not nil, even if there are none.
 		Record: out, Log: bed.swarm.Log().With("node", "drill"),
 	})

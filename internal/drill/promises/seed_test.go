@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -86,5 +87,35 @@ func TestOnlyLaterSeedsHaveTerms(t *testing.T) {
 		if seedsWith(name, 541, 541)+seedsWith(name, 544, 544)+seedsWith(name, 550, 550) == 0 { // as in .ci/run
 			t.Errorf("no seed of CI draws %s", name)
 		}
+	}
+}
+
+func TestLateSeedsDrawWhatEarlierOnesCannot(t *testing.T) {
+	var noSides int
+	for seed := uint64(firstLateSeed); seed < firstLateSeed+200; seed++ {
+		if s := Draw(seed).Shape; s.Invitations == 3 && s.Sides == 0 {
+			noSides++
+		}
+	}
+	if noSides < 8 {
+		t.Errorf("%d of 200 seeds have three invitations with no sides", noSides)
+	}
+	for _, name := range []string{"keeper-clocks", "false-labels"} {
+		if early, late := seedsWith(name, firstLateSeed-200, firstLateSeed-1), seedsWith(name, firstLateSeed, firstLateSeed+199); early > 0 || late < 10 {
+			t.Errorf("%d earlier seeds draw %s, and %d late ones", early, name, late)
+		}
+	}
+}
+
+func TestEachSeedAtTheLimitsHasAPastAndOneStrain(t *testing.T) {
+	for seed := uint64(firstFullSeed); seed < firstFullSeed+100; seed++ {
+		s := Draw(seed)
+		strains := slices.DeleteFunc(s.Steps, func(step Step) bool { return !strings.HasPrefix(step.Kind.Name, "strain-") })
+		if s.Past.Days == 0 || len(s.Shape.Spaces) != s.Shape.Hosts || len(strains) != 1 {
+			t.Errorf("seed %d has the past %+v, the spaces %v and %d strains", seed, s.Past, s.Shape.Spaces, len(strains))
+		}
+	}
+	if s := Draw(firstFullSeed - 1); s.Past != (Past{}) {
+		t.Errorf("an earlier seed has the past %+v", s.Past)
 	}
 }

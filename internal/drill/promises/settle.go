@@ -20,6 +20,8 @@ const longestCalm = 4
 // status shows nothing under way. It returns the time that this took.
 func (r *run) settle(ctx context.Context, since record.Time) record.Span {
 	deadline := r.clients.Deadline()
+	// The admin acts only after the load. If the faults ended long before that, the swarm must still have time to show what came of it.
+	since = max(since, record.Now().Add(-time.Duration((longestCalm-firstFault)*float64(deadline))))
 	load.Sleep(ctx, since.Add(time.Duration(lastCalm*float64(deadline))).Sub(record.Now()))
 	for {
 		status, ok := r.clients.Status(ctx)

@@ -39,6 +39,9 @@ func (s *simulated) node(sn *sim.Node) *node {
 	if sn.Self.Role() != identity.Keeper {
 		n.role, n.folder = record.Host, newMemoryFolder(sn)
 	}
+	if len(s.swarm.Spaces) > 0 {
+		n.space = sn.Space
+	}
 	n.noEtcd = slices.Index(s.swarm.Keepers, sn) >= s.swarm.Members
 	if len(sn.Vouchers) > 0 {
 		invitation := sn.Vouchers[0].Peek()

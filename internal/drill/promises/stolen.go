@@ -140,13 +140,14 @@ func (s *strike) plot(thief *rogue.Thief) {
 	}
 }
 
-// give records an order that its host may have taken.
+// give records an order that its host may have taken. One whose disk is failing may carry it out, and then answer with that disk's error.
 func (s *strike) give(deed rogue.Deed, host *node) {
 	s.briefly(func(ctx context.Context) {
-		began := record.Now()
+		began, wasFailing := record.Now(), host.failing
 		err := deed.Give(ctx)
 		s.Log.Info("a thief's order", "to", host.label, "group", deed.Group, "order", deed.Name, "error", err)
-		if _, refused := errors.AsType[*rpc.Error](err); !refused {
+		answer, answered := errors.AsType[*rpc.Error](err)
+		if !answered || (wasFailing || host.failing) && (answer.Code == rpc.Failed || answer.Code == rpc.Unavailable) {
 			s.noteOrder(record.Since(began), record.Misled, deed.Group, host.name)
 		}
 	})

@@ -226,6 +226,11 @@ func (s *strike) silence(nodes []*node, how outage, l length, effects ...record.
 
 // refit kills nodes, changes their disks and starts them again.
 func (s *strike) refit(nodes []*node, change func(*node) error, effects ...record.Effect) error {
+	return s.refitTo(0, nodes, change, effects...)
+}
+
+// refitTo is [strike.refit] for disks that go back to some moment, or to none if that is zero.
+func (s *strike) refitTo(backTo record.Time, nodes []*node, change func(*node) error, effects ...record.Effect) error {
 	stop, start := kill(s, nodes)
 	alter := each(nodes, func(n *node) error {
 		if n.disk == nil {
@@ -233,7 +238,9 @@ func (s *strike) refit(nodes []*node, change func(*node) error, effects ...recor
 		}
 		return n.disk.Alter(func([]ledger.Spot) error { return change(n) })
 	})
-	return s.during(s.fault(nodes, append(effects, record.Down)...), stop, alter, s.wait(moment), start)
+	f := s.fault(nodes, append(effects, record.Down)...)
+	f.BackTo = backTo
+	return s.during(f, stop, alter, s.wait(moment), start)
 }
 
 // goBack copies the disks of frozen nodes, lets them work on, and then has them
@@ -242,8 +249,9 @@ func (s *strike) goBack(nodes []*node) error {
 	if err := s.snapshot(nodes); err != nil {
 		return err
 	}
+	copied := record.Now()
 	s.sleep(s.draw(long))
-	return s.refit(nodes, (*node).restoreDisk, record.Forgets)
+	return s.refitTo(copied, nodes, (*node).restoreDisk, record.Forgets)
 }
 
 func (s *strike) snapshot(nodes []*node) error {

@@ -40,7 +40,7 @@ const (
 // drawSums gives some seeds half of the kinds that are about sums, besides their other faults.
 func drawSums(seed uint64) (kinds []Kind) {
 	rng := randFor(seed, "sums")
-	if seed < firstSumsSeed || seed%weekEvery == 0 || rng.IntN(sumsEvery) > 0 {
+	if seed < firstSumsSeed || seed >= firstFullSeed || lastsAWeek(seed) || rng.IntN(sumsEvery) > 0 {
 		return nil
 	}
 	for _, kind := range Kinds {

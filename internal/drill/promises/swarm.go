@@ -88,9 +88,12 @@ type node struct {
 
 	invitation string // see [record.Node]
 	side       int    // likewise
+	space      int64  // likewise
 
 	name string // in the record
 	disk *ledger.Disk
+
+	failing bool // its disk fails calls. Only the simulator sets it, and that runs one goroutine at a time
 }
 
 func (n *node) peer() rpc.Peer { return rpc.Peer{ID: n.self.ID(), Addr: n.addr.String()} }

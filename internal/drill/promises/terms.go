@@ -18,7 +18,7 @@ const lastSeedWithoutTerms = 540
 
 // drawTerms returns the kinds that have temporary files, for every third of the later seeds.
 func drawTerms(seed uint64) []Kind {
-	if seed <= lastSeedWithoutTerms || seed%3 != 1 || seed%weekEvery == 0 {
+	if seed <= lastSeedWithoutTerms || seed%3 != 1 || lastsAWeek(seed) || seed >= firstFullSeed {
 		return nil
 	}
 	mixes := [4][]string{{"snapshots"}, {"snapshots", "thief-expires"}, {"snapshots"}, {"snapshots", "host-outlasts-terms"}}

@@ -10,7 +10,9 @@ import (
 type Fault struct {
 	Span
 	// Firm is when it was surely in force, if doing and undoing it took time.
-	Firm    Span     `json:",omitzero"`
+	Firm Span `json:",omitzero"`
+	// BackTo is when the disks were copied, if the nodes have gone back to copies of one moment.
+	BackTo  Time     `json:",omitempty"`
 	Kind    string   // for people: only the effects bear on the verdict
 	Effects []Effect `json:",omitempty"`
 	Nodes   []string `json:",omitempty"`
@@ -44,6 +46,7 @@ const (
 	Leaving   Effect = "leaving"   // a host that has asked for its shelves to be moved
 	NoWrites  Effect = "no-writes" // keepers whose catalog refuses writes
 	Copied    Effect = "copied"    // keepers of which a second copy runs, with another catalog
+	Filled    Effect = "filled"    // the swarm has been given files until it refused them
 	Overload  Effect = "overload"  // the swarm is asked for more than it has
 )
 

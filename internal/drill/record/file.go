@@ -105,6 +105,8 @@ func (r *Record) add(e Record) {
 	r.Lies = append(r.Lies, e.Lies...)
 	r.Asks = append(r.Asks, e.Asks...)
 	r.Seats = append(r.Seats, e.Seats...)
+	r.Swaps = append(r.Swaps, e.Swaps...)
+	r.Orders = append(r.Orders, e.Orders...)
 	r.Starts = append(r.Starts, e.Starts...)
 	r.Reports = append(r.Reports, e.Reports...)
 	r.Memory = append(r.Memory, e.Memory...)

@@ -24,6 +24,8 @@ type Record struct {
 	Lies    []Lie    `json:",omitempty"`
 	Asks    []Ask    `json:",omitempty"`
 	Seats   []Seats  `json:",omitempty"`
+	Swaps   []Swap   `json:",omitempty"`
+	Orders  []Order  `json:",omitempty"`
 	Reports []Report `json:",omitempty"`
 	Memory  []Memory `json:",omitempty"`
 	Delays  []Delay  `json:",omitempty"`
@@ -82,6 +84,8 @@ type Node struct {
 	Invitation string `json:",omitempty"`
 	// Side is that invitation's, from 1, if the network has sides.
 	Side int `json:",omitempty"`
+	// Space is what a host offers, in bytes, if the drill fills it. Its sweeps then have Sizes.
+	Space int64 `json:",omitempty"`
 }
 
 // Outcome is how a request ended. The zero Outcome is success.
@@ -220,6 +224,15 @@ type Sweep struct {
 	Emptied []Slot `json:",omitempty"`
 	// Made are the shelves that were not there at the last sweep. A first sweep cannot tell.
 	Made []Shelf `json:",omitempty"`
+	// Sizes are those that have changed.
+	Sizes []Size `json:",omitempty"`
+}
+
+// Size is how much of a host's disk a shelf takes, in the trash or out of it. It is zero once the shelf has gone from there.
+type Size struct {
+	Shelf
+	Trash bool `json:",omitempty"`
+	Bytes int64
 }
 
 // Lie is one bad answer that a lying host really gave.
@@ -253,6 +266,21 @@ type Seats struct {
 
 // Held reports whether the keepers count on a slot.
 func (s Seats) Held(index int) bool { return !slices.Contains(s.Doubted, index) }
+
+// Swap is a keeper's word that it has given a seat to a host. Only the simulator records them. They show
+// the holders that came and went between two [Seats].
+type Swap struct {
+	At Time
+	Shelf
+	Host string
+}
+
+// Order is a keeper telling a host that the drill stands in for to rebuild a shelf, or asking how far it has come.
+type Order struct {
+	At Time
+	Shelf
+	Host string
+}
 
 // Report is what the product said of the swarm. It can only accuse it.
 type Report struct {

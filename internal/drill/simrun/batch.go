@@ -11,11 +11,15 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/promises"
 )
 
 // A replay collects garbage more often than the first run, so that whatever depends on
 // the collector, on addresses or on preemption has the best chance to differ.
 const usualGC, replayGC = "GOGC=400", "GOGC=70"
+
+// fullGC is for a full swarm, whose heap is mostly its disks.
+const fullGC = "GOGC=120"
 
 // Batch is some plans to run.
 type Batch struct {
@@ -107,7 +111,11 @@ func (b Batch) runPlan(ctx context.Context, run simulator, p Plan, dir string, r
 	if replay {
 		replaying.Go(func() { again = run(ctx, p, replayDir, replayGC) })
 	}
-	o := run(ctx, p, dir, usualGC)
+	gc := usualGC
+	if p.Past != (promises.Past{}) {
+		gc = fullGC
+	}
+	o := run(ctx, p, dir, gc)
 	if replaying.Wait(); replay && again.line != o.line {
 		return outcome{cpu: o.cpu, line: fmt.Sprintf("seed %d FAILED to replay: %q, and then %q", p.Seed, o.line, again.line)}
 	}

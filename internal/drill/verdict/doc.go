@@ -11,7 +11,8 @@
 //   - The drill's own actions: when each fault began and ended, and each lie that its lying hosts really
 //     told.
 //   - Never the product's reports of health. The answers of stat and status are used only against it: to show
-//     a ban, a seat that moved, a lost host that is still named, or a count that is too low.
+//     a ban, a seat that moved, a lost host that is still named, or a count that is too low. In the simulator, the
+//     keepers' logs also show the seats that moved between two answers.
 //
 // # When a slot is lost
 //
@@ -31,9 +32,13 @@
 //     hosts. But a silent host's slot must still reach another disk while most members are down, if a sound
 //     keeper knows of its file, no catalog has been lost, and at most n/2 hosts are down or lying (B51);
 //   - the catalog refuses writes;
-//   - for one slot, fewer than n hosts are running, honest, able to write and not leaving, and each of those
-//     has another slot of its file;
+//   - for one slot, fewer than n hosts are running, honest, able to write and not leaving, and have a slot of its
+//     file or room for one, and each of those has another slot of it;
 //   - for one file, fewer than k of its slots can be read.
+//
+// Only a swarm that the drill fills has hosts that lack room. A host's room is what its disk has empty, less the eighth
+// or 4 MiB that it keeps back, and all trash that has had a day of its running time and whose group lacks no slot.
+// So no seat may stay lost for a deadline while some host could take it.
 //
 // A keeper that lost its disk counts as absent for a grace after it starts. The clock does not stop when one
 // keeper of three fails, or when keepers keep restarting within seconds. No loss is excused for its size. But
@@ -72,7 +77,8 @@
 // # Rule: repaired
 //
 //   - No slot of an acknowledged file is lost for longer than the deadline.
-//   - By then it is on another disk (or its host is back), and stat has stopped naming the lost host.
+//   - By then it is on another disk (or its host is back), and stat has stopped naming the lost host. A loss ends
+//     when stat or a keeper's log names a host that serves the slot.
 //   - If a lost catalog seats that host again, since it has rebuilt the slot, or has been back while its
 //     successor is unfit, the time runs from the last stat that named a sound one.
 //   - At the end no host has to keep two slots of a file (but for a stray whose slot has had no host to go to
@@ -109,16 +115,18 @@
 //   - That successor was running within the move before the drop, and only the drill can have taken its slot
 //     since.
 //   - A liar that a store replaced before its acknowledgement may free that upload, while the host that was named has the slot.
+//     If that host has lost it along with the catalog, no report until a grace after the drop may give the liar the seat.
+//     The group must also have had a report since, and k other slots be left, unless the drill has left fewer than k with that one.
 //   - A slot rebuilt within the grace may be lost to a crash or a failing disk.
 //   - No slot is dropped while the holder of another has been silent for half a grace, if the keepers are
 //     calm, some host is free and nothing delayed the order. A successor whose slot the drill has destroyed
-//     is still that holder for a period.
+//     is still that holder for a period, and so is any such host that stat last named.
 //   - Nor while another slot is on no disk, and its host only showed its label to a catalog that was lost.
 //   - A slot whose repair was cut short is whole once the drill has undone its own damage.
 //
 // # Rule: trash
 //
-//   - Such a slot goes to its host's trash, and stays there for a week, or for a day if the disk is full,
+//   - Such a slot goes to its host's trash, and stays there for a week, or for a day if the disk is full or the drill fills the swarm,
 //     unless it goes back on its shelf, or was rebuilt on a failing disk and is lost in a crash.
 //   - It stays longer while no other host has the slot, once there has been time to notice that.
 //   - It is gone after eight days of the host's running time; the eighth counts only while its group lacks no
@@ -152,7 +160,7 @@
 //   - A host may also lose its seat if no keeper could reach it for four graces, which only keeper-blind-hours does (B1621).
 //   - In a closed network, a stand-in may also lose its seat, but only to a host that may have that seat.
 //     A stand-in is a guest in an invited seat, or a host in another side's. No report need show that host in the seat if it
-//     is a running liar that had the slot already, and the next holder's shelf is newer than the last report of the stand-in.
+//     is a liar that had the slot already, and a keeper's log has given it the seat since the last report of the stand-in.
 //   - One file of each group is followed.
 //   - A run is too short for the one other lawful cause, a group being spread more widely.
 //
@@ -176,15 +184,15 @@
 // # Rule: not-blocked
 //
 //   - A file that was lost, or whose content ID a forgery took first, is stored in three tries if any new
-//     file is.
+//     file is. Those that went to a group that was open already count only if no more ordinary stores were put off.
 //
 // # Rule: space-back
 //
 //   - Two deadlines after a client vanished with slots unsent, none of those that it did send is on an honest
 //     host, unless the catalog was lost.
 //   - One that was killed counts too, unless the ledger had all n of its slots at once within half a grace.
-//   - A slot may stay if its host had to keep it: the host was restarted while it had the slot, or put it in
-//     its trash before it was overdue and brought it back, or copied it from one that kept it, or the killed
+//   - A slot may stay if its host had to keep it: the host stopped before the slot was overdue and was restarted, or put it in
+//     its trash before then and brought it back, or copied it from one that kept it, or the killed
 //     client had sent every index, to a disk or to a host that swallows slots, and so may have had it proved.
 //   - The last status must then count at least as many in slots_unlisted, unless k indexes were kept and the
 //     file has been made whole.
@@ -226,6 +234,7 @@
 //     behind.
 //   - A warning of overdue complaints covers only the slots of hosts that fail their readers, here and in
 //     "warned".
+//   - A slot is not lost during the sweep that finds it, here and in "warned".
 //   - That time is two graces for a silent host, and otherwise a period and a grace and a half.
 //   - It does not run without a quorum or with every keeper blind, and starts again when the catalog is lost.
 //   - Here and in "warned", a slot that a mostly down host rebuilt in its first return is lost anew from
@@ -251,13 +260,16 @@
 //   - What was acknowledged is never not_found. Its number is not in doubt, and once the swarm has settled the name can be read, after
 //     a resume if it asks for one, unless over n-k hosts are out of reach or have lost data.
 //   - Those faults need not overlap. Those that take no time must cover one group, and more than the drill's plain files.
+//   - A write is not owed once every keeper, and every host that has run since, has gone back to one moment before
+//     its end, and no disk has a slot left that came in between.
 //   - A resume may end in busy if no store could have been taken throughout it.
 //
 // # Rule: settled
 //
 //   - 1.3 deadlines after the last fault, or at most four, status says that the catalog is complete, and
 //     shows no move, unless some host lies, fewer than n are fit, and none of those could rebuild a missing slot.
-//     It may also show one for each stand-in's seat that only a running host which lies could take over.
+//     It may also show one for each stand-in's seat that only a host which lies could take over, if such a host has been
+//     told to rebuild that very seat, or asked how far it has come, within a grace.
 //   - It counts no lost slot that the disks do not explain, and every shelf that has been left over for a
 //     deadline.
 //   - Then every file with k slots on honest hosts is fetched, even if some are on stray shelves.
@@ -272,5 +284,5 @@
 //     fit and prompt, that the others are too few, nine in ten of those others are acknowledged.
 //   - So are nine in ten of the last deadline's stores.
 //   - A refusal does not count among those if, throughout it, too few invited hosts were fit to fill their seats,
-//     or too few of one side.
+//     or too few of one side. Nor does a store that a filled swarm puts off.
 package verdict

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -33,30 +32,30 @@ func TestADeadHostIsNotTheHolderOfASeatThatHasJustMoved(t *testing.T) {
 	}
 }
 
-// The slot is lost for 8 s with a, and later for 22 s with d. Only the first story has a report from between the two.
+// B2461. The slot is lost for 8 s with a, and later for 22 s with d. No report falls between the two.
 func TestTwoLossesOfASlotAreNotTakenForOne(t *testing.T) {
-	late := func(reports ...float64) error {
+	lostTwice := func() *story {
 		s := newStory()
 		s.fault("a", 20, forGood, down)
 		s.seats(26, "a", "b", "c")
 		s.gain("d", 0, 28)
 		s.fault("d", 40, forGood, down)
-		for _, at := range reports {
-			s.seats(at, "d", "b", "c")
-		}
+		s.seats(60, "d", "b", "c")
 		s.gain("e", 0, 62)
-		v, err := Judge(&s.Record, 0)
-		if err != nil {
-			t.Fatal(err)
-		} else if slices.Contains(v.Broken(), "repaired") {
-			return errors.New("the judge found a late repair")
-		}
-		return nil
+		return s
 	}
-	if err := late(35, 60); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "B2461", late(60))
+	lostTwice().swap("d", 29).wantNoBlame(t, "repaired")
+	lostTwice().wantBlame(t, "repaired")
+	lostTwice().swap("d", 45).wantBlame(t, "repaired") // It was dead by then.
+	lostTwice().swap("x", 29).wantBlame(t, "repaired") // That host never had the slot.
+	late := lostTwice().swap("d", 29)
+	late.seats(71, "d", "b", "c")
+	late.wantBlame(t, "repaired")
+}
+
+// The slot is sound on d until 72 s, and on e from 90 s. In between no host but a, which is mostly down, could have had the seat.
+func TestASeatThatGoesBackAsALastResortIsLostAnew(t *testing.T) {
+	knownbug.Shows(t, "B2461", newStory().returnsForSuccessor("e", "x", "y", "z").blame(t, "repaired"))
 }
 
 // B2592: in each story d has the only copy of an acknowledged slot after a rollback, and destroys it.
@@ -84,14 +83,28 @@ func TestARollbackDoesNotExcuseTheDropOfANeededSlot(t *testing.T) {
 	}
 }
 
+// B2463. The catalog is lost at 25 s, and d frees its upload at 30 s.
 func TestAReplacedLiarsUploadMayGoAfterARollback(t *testing.T) {
-	s := newStory()
-	s.freesUploadAfterErasure().loseCatalog(25)
-	v, err := Judge(&s.Record, 0)
-	if err != nil {
-		t.Fatal(err)
-	} else if slices.Contains(v.Broken(), "kept") {
-		err = errors.New("the judge blames the drop")
+	reported := func(holders map[float64]string) *story {
+		s := newStory()
+		s.freesUploadAfterErasure().loseCatalog(25)
+		for second, holder := range holders {
+			s.seats(second, holder, "b", "c")
+		}
+		return s
 	}
-	knownbug.Shows(t, "B2463", err)
+	reported(map[float64]string{28: ""}).wantNoBlame(t, "kept")
+	reported(map[float64]string{28: "a"}).wantNoBlame(t, "trash")
+	reported(nil).wantBlame(t, "kept")
+	reported(map[float64]string{22: "a"}).wantBlame(t, "kept")
+	reported(map[float64]string{28: "", 31: "d"}).wantBlame(t, "kept")
+	lastOfK := reported(map[float64]string{28: ""})
+	lastOfK.fault("b", 26, forGood, down)
+	lastOfK.wantBlame(t, "kept")
+
+	destroyed := reported(nil)
+	destroyed.spoil("b", 25, record.Forgets)
+	destroyed.wantBlame(t, "kept")
+	destroyed.spoil("c", 25, record.Forgets)
+	destroyed.wantNoBlame(t, "kept")
 }

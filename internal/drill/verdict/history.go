@@ -24,6 +24,7 @@ type history struct {
 	hosts, keepers []string
 	members        []string // the keepers that run etcd
 	faultsOf       map[string][]record.Fault
+	swaps          map[seat][]record.Swap
 	noticed        map[shelf]record.Time             // when a liar had given liesToNotice bad reads
 	outages        map[shelf]outages                 // a cache
 	trashStays     func() map[heldSlot][]record.Span // [history.readTrash], read once
@@ -33,6 +34,8 @@ type history struct {
 	unordered record.Spans // that, or the catalog refused writes: no keeper could order a move
 	groupless record.Spans // that, or fewer than n hosts were fit: no new group could be made
 	storeless record.Spans // that, or fewer than n were fit and prompt, or too few of them invited: no store could be taken
+
+	rooms rooms
 
 	placings map[string][]*placing // by root
 	made     map[shelf][]making    // earliest first
@@ -70,10 +73,15 @@ func newHistory(r *record.Record, skew time.Duration) *history {
 			h.faultsOf[node] = append(h.faultsOf[node], f)
 		}
 	}
+	h.swaps = map[seat][]record.Swap{}
+	for _, s := range r.Swaps {
+		h.swaps[seat{s.Group, s.Index}] = append(h.swaps[seat{s.Group, s.Index}], s)
+	}
 	h.noteLies()
 	h.noteStops()
 	h.readLedger()
 	h.matchAcks()
+	h.readRooms()
 	h.trashStays = sync.OnceValue(h.readTrash)
 	return h
 }

@@ -80,7 +80,7 @@ func checkNotRobbed(h *history, f *Finding) {
 					c, newer := holdings[holder], holdings[min(holder+1, next):next+1]
 					lawful := h.mayLose(p, c, s.To) || h.holed(c, i, s.To) || h.twinned(c, holdings[next], s.To) && next > holder || h.movedByCopy(c, newer) ||
 						h.relisted(p, newer) || h.exchanged(c, s) || h.gaveWay(i, c, newer) ||
-						h.gaveWay(i, c, h.liarsInBetween(holdings[:holder], last, holdings[next])) || h.levelled(p, c, all, last, s)
+						h.gaveWay(i, c, h.liarsSeatedDuring(holdings[:holder], record.Span{From: last, To: s.To})) || h.levelled(p, c, all, last, s)
 					if next <= newest && h.mayBeBehind(s, since) && (!lawful || holdings[next].went.To < s.From) {
 						continue
 					} else if f.Checked++; !lawful {

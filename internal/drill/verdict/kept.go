@@ -49,8 +49,39 @@ func (h *history) liarPassedOver(p *placing, c *holding) bool {
 	i := c.slot.Index
 	return h.under(c.host, record.Dishonest).Touches(c.came) && i < len(p.ackedOn) && c.host != p.ackedOn[i] &&
 		slices.ContainsFunc(p.holdings[i], func(named *holding) bool {
-			return named.host == p.ackedOn[i] && c.came.To < named.came.From && named.came.From <= p.acked && named.went.From > c.went.To
+			return named.host == p.ackedOn[i] && c.came.To < named.came.From && named.came.From <= p.acked &&
+				(named.went.From > c.went.To || h.unseatedAfterRollback(p, c, named))
 		})
+}
+
+// unseatedAfterRollback reports whether the host that replaced a liar lost its slot along with the catalog, and the liar did not get the seat then.
+// No report may name the liar until a grace after the drop. The group must have had one before it, and k other slots be left, unless the file was past saving.
+func (h *history) unseatedAfterRollback(p *placing, c, named *holding) bool {
+	if !named.destroyed || !h.catalogLost(named.went.Widen(h.grace, h.grace)) {
+		return false
+	}
+	since, reported := record.Span{From: named.went.To, To: c.went.To.Add(h.grace)}, false
+	for other, reports := range h.seatsOf() {
+		for _, r := range reports {
+			if other.group != p.group || !r.Touches(since) {
+				continue
+			} else if r.Hosts[c.slot.Index] == c.host {
+				return false
+			}
+			reported = reported || r.From > since.From && r.To <= c.went.From
+		}
+	}
+	return reported && h.readableSlots(p, c.went) >= h.run.K || h.slotsNotDestroyed(p, c.went.From) < h.run.K
+}
+
+// slotsNotDestroyed returns of how many indexes a file has a slot, at any time, that the drill had not destroyed before t.
+func (h *history) slotsNotDestroyed(p *placing, t record.Time) (count int) {
+	for _, holdings := range p.holdings {
+		if slices.ContainsFunc(holdings, func(c *holding) bool { return !c.destroyed || c.went.To >= t }) {
+			count++
+		}
+	}
+	return count
 }
 
 func checkKept(h *history, f *Finding) {
@@ -109,6 +140,10 @@ func (h *history) silentIndexAt(d drop) int {
 		}
 		if c := h.erasedSuccessor(d.placing, i, lately); c != nil && heard(c) {
 			continue
+		} else if slices.ContainsFunc(holdings, func(c *holding) bool {
+			return h.justErased(c, lately) && heard(c) && h.wasSeated(d.group, i, c, lately.From)
+		}) {
+			continue // The silent hosts have only strays.
 		}
 		if h.undisturbed(lately) && !h.stoppedFor(d.placing, i).Touches(lately) && h.orderedDuring(d, lately) && !h.mayMakeWay(d, lately) {
 			return i
@@ -140,14 +175,18 @@ func (h *history) erasedSuccessor(p *placing, index int, s record.Span) *holding
 			last = c
 		}
 	}
-	period := h.run.Deadline * 2 / 3
-	if last == nil || !last.destroyed || !last.went.Widen(0, period).Touches(s) {
+	if last == nil || !h.justErased(last, s) {
 		return nil
 	}
 	if !h.wasSeated(p.group, index, last, s.From) && !h.settled(p, last, last.went.From) {
 		return nil
 	}
 	return last
+}
+
+// justErased reports whether the drill destroyed a slot during s, or less than a period before.
+func (h *history) justErased(c *holding, s record.Span) bool {
+	return c.destroyed && c.went.Widen(0, h.run.Deadline*2/3).Touches(s)
 }
 
 // wasSeated reports whether the last stat of a group before t named a holding's host. The drill follows only one file of each group.
@@ -332,7 +371,7 @@ func (h *history) leftTooSoon(d drop, gone record.Time) bool {
 	least := week * h.run.Deadline
 	if h.mayHaveExpired(d.placing, d.holding) {
 		least = min(day*h.run.Deadline, d.slot.Term/7)
-	} else if h.under(d.host, record.Full).Prolong(h.grace).Touches(when) {
+	} else if h.under(d.host, record.Full).Prolong(h.grace).Touches(when) || h.rooms.of[d.host] != nil {
 		least = day * h.run.Deadline
 	}
 	return gone.Sub(d.went.From) < least && !h.hit(d.host, d.slot, when, record.Forgets, record.Erased, record.Rotted)

@@ -44,6 +44,8 @@ type placing struct {
 	term     time.Duration // of its slots
 	ends     record.Time   // of the last term that it has been acknowledged for
 	unlisted bool          // by a keeper that lies, so the others may not know of it
+
+	shortOfHosts record.Spans // a cache
 }
 
 func (p *placing) String() string {

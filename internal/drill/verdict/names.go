@@ -20,7 +20,7 @@ func checkNames(h *history, f *Finding) {
 	for i, w := range h.NameWrites {
 		for _, other := range h.NameWrites[:i] {
 			between := record.Span{From: other.From, To: w.To}
-			if w.OK() && other.OK() && w.Name == other.Name && w.Key == other.Key && !h.mayForget(max(w.Version, other.Version), between, between) {
+			if w.OK() && other.OK() && w.Name == other.Name && w.Key == other.Key && !h.mayForget(max(w.Version, other.Version), between, between) && !h.undone(other, w.To) {
 				f.violate(w.Span, "two writers were told that they had created %s/%s, in versions %d and %d", w.Name, w.Key, other.Version, w.Version)
 			}
 		}
@@ -37,7 +37,7 @@ func (h *history) checkAgainstReads(f *Finding, r record.NameRead, earlier []rec
 		}
 		follows := !r.Pinned && e.To < r.From
 		switch key, lost := lostKey(e, r); {
-		case !e.OK() || e.Name != r.Name || h.mayForget(r.Version, between, sinceStart):
+		case !e.OK() || e.Name != r.Name || h.mayForget(r.Version, between, sinceStart) || h.sawUndone(e, r.To):
 			continue
 		case e.Version == r.Version && !maps.Equal(e.Contents, r.Contents):
 			f.violate(r.Span, "%s@%d has changed since it was read at %s", r.Name, r.Version, h.at(e.To))
@@ -77,7 +77,7 @@ func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 		since := record.Span{From: w.From, To: r.To}
 		precedes := w.To < r.From && (!r.Pinned || w.Version == r.Version)
 		switch value := r.Contents[w.Key]; {
-		case !w.OK() || w.Name != r.Name:
+		case !w.OK() || w.Name != r.Name || h.undone(w, r.To) || w.To > r.To && h.sawUndone(r, w.To):
 			continue
 		case precedes && (r.Code == record.NotFound || h.shouldSucceed(r, since)):
 			f.violate(r.Span, "%s could not be read, though version %d was acknowledged: %s: %s", r.Name, w.Version, r.Code, r.Error)
@@ -88,6 +88,34 @@ func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 		}
 		return
 	}
+}
+
+// undone reports whether, by t, the whole swarm had gone back to before the end of a write: every keeper, and every host that has run since
+// the copies were made. The disks must bear that out, by having no slot left that came in between. It is the limit that B55 states.
+func (h *history) undone(w record.NameWrite, t record.Time) bool {
+	return slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+		if f.BackTo == 0 || w.To < f.BackTo || w.From > f.From || f.From > t {
+			return false
+		}
+		lost := record.Span{From: f.BackTo, To: f.From}
+		remembers := func(node string) bool {
+			return !slices.Contains(f.Nodes, node) && lost.Minus(h.surelyDown(node)).Length() > 0
+		}
+		outlasts := func(p *placing) bool {
+			return slices.ContainsFunc(slices.Concat(p.holdings...), func(c *holding) bool {
+				return lost.From < c.came.From && c.came.To < lost.To && c.went.From > f.To
+			})
+		}
+		return !slices.ContainsFunc(slices.Concat(h.keepers, h.hosts), remembers) && !slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(h.placings))...), outlasts)
+	})
+}
+
+// sawUndone reports whether a read had a value whose write had been undone by t, and only after that read began.
+func (h *history) sawUndone(r record.NameRead, t record.Time) bool {
+	return slices.ContainsFunc(h.NameWrites, func(w record.NameWrite) bool {
+		value, has := r.Contents[w.Key]
+		return w.Name == r.Name && has && value == w.Value && h.undone(w, t) && !h.undone(w, r.From)
+	})
 }
 
 // shouldSucceed reports whether a read failed with no excuse: at the end of the run, or for want of an acknowledged version's commit note.

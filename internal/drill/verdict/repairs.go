@@ -41,7 +41,7 @@ func (h *history) mayLieBeside(p *placing, index int, end record.Span) bool {
 		hosts := slices.DeleteFunc(slices.Sorted(slices.Values(s.Hosts)), func(host string) bool { return host == "" })
 		return s.CID == p.cid && len(slices.Compact(hosts)) < len(hosts)
 	}
-	homeless := record.AtLeast(2, h.groupless, h.noHostFor(p, index, h.hosts))
+	homeless := record.AtLeast(2, h.shortOfHosts(p), h.noHostFor(p, index, h.hosts))
 	return end.Widen(h.run.Deadline, 0).Minus(homeless).Length() == 0 && !slices.ContainsFunc(h.Seats, seatsTwice)
 }
 
@@ -69,12 +69,8 @@ func (h *history) wantClosed(f *Finding, gaps []gap) {
 // gaps returns every gap of every acknowledged file.
 func (h *history) gaps() (gaps []gap) {
 	for _, p := range h.ackedPlacings() {
-		for i, holdings := range p.holdings {
-			var had record.Spans
-			for _, c := range holdings {
-				had = had.Plus(h.useful(p, i, c))
-			}
-			for _, s := range (record.Span{From: p.acked, To: h.owedUntil(p)}).Minus(had) {
+		for i := range p.holdings {
+			for _, s := range h.lacking(p, i) {
 				if p.unlisted { // The loss has its group sealed, and the next inventories list the file.
 					s.From = s.From.Add(h.run.Deadline * 2 / 3)
 				}
@@ -87,6 +83,15 @@ func (h *history) gaps() (gaps []gap) {
 	return gaps
 }
 
+// lacking returns when no host had one slot of an acknowledged file to give.
+func (h *history) lacking(p *placing, index int) record.Spans {
+	var had record.Spans
+	for _, c := range p.holdings[index] {
+		had = had.Plus(h.useful(p, index, c))
+	}
+	return record.Span{From: p.acked, To: h.owedUntil(p)}.Minus(had)
+}
+
 // stoppedFor returns when the repair clock stood still for one slot: while no keeper could order a
 // move, while fewer than k slots of its file could be read, and while the swarm was short of hosts
 // and had none for this one.
@@ -96,14 +101,14 @@ func (h *history) stoppedFor(p *placing, index int) record.Spans {
 
 // immovable returns when a slot's seat could not change hands, for want of a keeper to order that or of a host to take it.
 func (h *history) immovable(p *placing, index int) record.Spans {
-	return h.unordered.Plus(record.AtLeast(2, h.groupless, h.noHostFor(p, index, h.hosts).Prolong(h.grace)))
+	return h.unordered.Plus(record.AtLeast(2, h.shortOfHosts(p), h.noHostFor(p, index, h.hosts).Prolong(h.grace)))
 }
 
-// noHostFor returns when each of some hosts was unfit, or had another of the file's slots.
+// noHostFor returns when each of some hosts was unfit, lacked the room, or had another of the file's slots.
 func (h *history) noHostFor(p *placing, index int, hosts []string) record.Spans {
 	taken := map[string]record.Spans{}
 	for _, host := range hosts {
-		taken[host] = h.unfit(host)
+		taken[host] = h.unfit(host).Plus(h.lacksRoom(host, p.group))
 	}
 	for _, c := range slices.Concat(p.holdings...) {
 		if c.slot.Index != index && slices.Contains(hosts, c.host) {
@@ -188,6 +193,9 @@ func (h *history) wantSeated(f *Finding) {
 					lost.From, served = record.Forever, s
 					continue
 				}
+				if h.healedDuring(p, i, record.Span{From: lost.To, To: s.From}) {
+					lost.From = record.Forever
+				}
 				if sweep, ok := arriving(p.holdings[i], s.Hosts[i], s.Span); !ok {
 					since := h.lostSince(p, i, s)
 					if h.rebuiltAfterLostCatalog(p, i, s, since) || h.backAfterLostCatalog(i, served, s) {
@@ -206,6 +214,13 @@ func (h *history) wantSeated(f *Finding) {
 			}
 		}
 	}
+}
+
+// healedDuring reports whether a keeper gave a seat to a host that served it, at a time in s that no report need show.
+func (h *history) healedDuring(p *placing, index int, s record.Span) bool {
+	return slices.ContainsFunc(h.swaps[seat{p.group, index}], func(swap record.Swap) bool {
+		return s.From <= swap.At && swap.At <= s.To && h.serves(p, index, swap.Host, record.Span{From: swap.At, To: swap.At})
+	})
 }
 
 // rebuiltAfterLostCatalog reports whether the host that a report names has rebuilt the slot anew, for

@@ -105,7 +105,7 @@ func (h *history) mustKeepTryingLiars(s record.Span) bool {
 // lackedAHost reports whether a file was short of a slot during s, and that slot then had no host to go to.
 // A copy that a host made while it lied does not count, since it may never say that it has finished.
 func (h *history) lackedAHost(p *placing, s record.Span) bool {
-	if !h.groupless.Touches(s) {
+	if !h.shortOfHosts(p).Touches(s) {
 		return false
 	}
 	had := func(c *holding) bool {

@@ -78,6 +78,9 @@ func TestAStandInsSeatMayGoOnMovingOnlyIfLiarsAloneCouldTakeIt(t *testing.T) {
 		s := newStory().invited(c.invitations)
 		for _, host := range c.liars {
 			s.fault(host, 15, forGood, record.Dishonest)
+			if name != "the only liar is down" {
+				s.order(host, "g", 0, end-2)
+			}
 		}
 		c.tell(s)
 		report := s.settle(end)
@@ -88,4 +91,25 @@ func TestAStandInsSeatMayGoOnMovingOnlyIfLiarsAloneCouldTakeIt(t *testing.T) {
 			t.Errorf("%s: %d moves are excused", name, report.Moving)
 		}
 	}
+}
+
+func (s *story) order(host, group string, index int, t float64) {
+	s.Orders = append(s.Orders, record.Order{At: at(t), Shelf: record.Shelf{Group: group, Index: index}, Host: host})
+}
+
+// A seat that is left to liars must not cover for the move of another.
+func TestAMoveIsExcusedOnlyIfALiarWasToldToRebuildThatSeat(t *testing.T) {
+	ordered := func(host, group string, index int, second float64) *story {
+		s := newStory().invited("223 1- 123")
+		s.fault("d", 15, forGood, dishonest)
+		s.fault("x", 145, forGood, down)
+		s.order(host, group, index, second)
+		s.settle(end).Moving = 1
+		return s
+	}
+	ordered("d", "g", 0, end-2).wantNoBlame(t, "settled")
+	ordered("d", "g", 1, end-2).wantBlame(t, "settled")
+	ordered("d", "h", 0, end-2).wantBlame(t, "settled")
+	ordered("d", "g", 0, end-7).wantBlame(t, "settled")
+	ordered("e", "g", 0, end-2).wantBlame(t, "settled")
 }

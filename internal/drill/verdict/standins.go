@@ -50,23 +50,22 @@ func (h *history) gaveWay(index int, old *holding, newer []*holding) bool {
 	return !s.maySit(old.host, index) && slices.ContainsFunc(newer, func(c *holding) bool { return s.maySit(c.host, index) })
 }
 
-// liarsInBetween returns those of some holdings that may have had a seat, and lost it again, with no report to show it.
-// Each was on a liar that ran at some time between the last report of the old holder and the making of the new one's shelf.
-func (h *history) liarsInBetween(older []*holding, last record.Time, next *holding) []*holding {
-	return slices.DeleteFunc(slices.Clone(older), func(c *holding) bool {
-		unseen := record.Span{From: last, To: min(next.came.To, c.went.To)}
-		return unseen.To <= unseen.From || !h.under(c.host, record.Dishonest).Touches(unseen) || unseen.Minus(h.under(c.host, record.Down)).Length() == 0
+// liarsSeatedDuring returns those of a seat's holdings to which a keeper gave it during s, and whose hosts lied then.
+// An honest host would have kept the seat until a report.
+func (h *history) liarsSeatedDuring(holdings []*holding, s record.Span) []*holding {
+	return slices.DeleteFunc(slices.Clone(holdings), func(c *holding) bool {
+		return !slices.ContainsFunc(h.swaps[seat{c.group, c.slot.Index}], func(swap record.Swap) bool {
+			when := record.Span{From: swap.At, To: swap.At}
+			return swap.Host == c.host && s.Touches(when) && c.perhaps().Touches(when) && h.under(c.host, record.Dishonest).Touches(record.Span{From: swap.At, To: s.To})
+		})
 	})
 }
 
 // standInsLeftToLiars counts the seats that, during s, a stand-in served, no honest host that may have them held or could take, and a
-// running liar might. Until a liar is banned, which may wait for the admin, keepers go on offering it such a seat.
+// liar that may was being told to rebuild. Until a liar is banned, which may wait for the admin, keepers go on offering it such a seat.
 func (h *history) standInsLeftToLiars(s record.Span) int64 {
 	rules, left := h.seating(), map[seat]bool{}
 	lies := func(host string) bool { return h.under(host, record.Dishonest).Touches(s) }
-	tempts := func(host string) bool {
-		return lies(host) && s.Widen(h.run.Deadline, 0).Minus(h.under(host, record.Down)).Length() > 0
-	}
 	for _, p := range h.ackedPlacings() {
 		for index, holdings := range p.holdings {
 			proper := slices.DeleteFunc(slices.Clone(h.hosts), func(host string) bool { return !rules.maySit(host, index) })
@@ -74,8 +73,11 @@ func (h *history) standInsLeftToLiars(s record.Span) int64 {
 			isProper := func(c *holding) bool {
 				return h.servedThroughout(p, c, s) && rules.maySit(c.host, index) && !lies(c.host)
 			}
+			offered := func(o record.Order) bool {
+				return o.Group == p.group && o.Index == index && s.From.Add(-h.grace) <= o.At && o.At <= s.To.Add(h.run.Deadline/120) && lies(o.Host) && rules.maySit(o.Host, index)
+			}
 			if slices.ContainsFunc(holdings, standsIn) && !slices.ContainsFunc(holdings, isProper) &&
-				slices.ContainsFunc(proper, tempts) && h.noHostFor(p, index, proper).Touches(s) {
+				slices.ContainsFunc(h.Orders, offered) && h.noHostFor(p, index, proper).Touches(s) {
 				left[seat{p.group, index}] = true
 			}
 		}

@@ -66,10 +66,11 @@ func (h *history) cameInFirstReturn(c *holding) bool {
 	})
 }
 
-// openAt returns the gaps that lasted through a report.
+// openAt returns the gaps that surely lasted through a report. A slot may have come at any time in the sweep that found it.
 func openAt(gaps []gap, r record.Report) (open []gap) {
 	for _, g := range gaps {
-		if g.From <= r.From && r.To <= g.To {
+		ending := func(c *holding) bool { return c.came.To == g.To && c.came.From < r.To }
+		if g.From <= r.From && r.To <= g.To && !slices.ContainsFunc(g.placing.holdings[g.index], ending) {
 			open = append(open, g)
 		}
 	}

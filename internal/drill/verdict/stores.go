@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
@@ -180,16 +181,37 @@ func checkNotBlocked(h *history, f *Finding) {
 	}
 	for cid, tries := range tries {
 		last := tries[len(tries)-1]
-		witness := func(a ack) bool {
-			return a.Manner == "" && a.From > last.From && a.To < last.To && (a.placing == nil || a.placing.acked > last.From)
-		}
 		if last.OK() {
 			f.Checked++
-		} else if slices.ContainsFunc(h.acks, witness) || !h.putOff(last.Span, last.Outcome) {
+		} else if h.tookNewFiles(last.Span) || !h.putOff(last.Span, last.Outcome) {
 			f.Checked++
 			f.violate(last.Span, "%s could not be stored in %d tries: %s: %s", cid, len(tries), last.Code, last.Error)
 		}
 	}
+}
+
+// tookNewFiles reports whether the ordinary stores during s show that the swarm had hosts for a new file. One that began
+// a group does. Those that went to open groups do only if no more were put off, since such a group may be the last with room.
+func (h *history) tookNewFiles(s record.Span) bool {
+	taken, putOff := 0, 0
+	for _, a := range h.acks {
+		if a.Manner != "" || a.From <= s.From || a.To >= s.To || a.placing != nil && a.placing.acked <= s.From {
+			continue
+		} else if taken++; a.placing == nil || !h.beganBefore(a.placing.group, s.From) {
+			return true
+		}
+	}
+	for _, other := range h.Stores {
+		if other.Manner == "" && other.Touches(s) && h.putOff(other.Span, other.Outcome) {
+			putOff++
+		}
+	}
+	return taken > 0 && taken >= putOff
+}
+
+// beganBefore reports whether some disk had had a slot of a group by t.
+func (h *history) beganBefore(group string, t record.Time) bool {
+	return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(h.placings))...), func(p *placing) bool { return p.group == group && p.began < t })
 }
 
 // checkSpaceBack allows a slot to stay only if its host had to keep it, and only if
@@ -298,11 +320,21 @@ func (h *history) askedFor(c *holding, givenUp record.Time) bool {
 }
 
 // foundAtRestart reports whether a slot's host was restarted while it had the slot,
-// and before it must have freed that of a store that was given up at some time.
+// and had stopped before it must have freed that of a store that was given up at some time.
 func (h *history) foundAtRestart(c *holding, givenUp record.Time) bool {
 	return slices.ContainsFunc(h.Starts, func(s record.Start) bool {
-		return s.Node == c.host && c.came.From <= s.At && s.At <= c.went.To && !h.freedBy(record.Span{From: givenUp, To: max(givenUp, s.At)})
+		return s.Node == c.host && c.came.From <= s.At && s.At <= c.went.To && !h.freedBy(record.Span{From: givenUp, To: max(givenUp, h.stoppedBy(s))})
 	})
+}
+
+// stoppedBy returns the latest time at which the process before a start can have run.
+func (h *history) stoppedBy(s record.Start) record.Time {
+	for _, down := range h.surelyDown(s.Node) {
+		if down.From <= s.At && s.At <= down.To.Add(h.skew+h.grace/10) {
+			return down.From
+		}
+	}
+	return s.At
 }
 
 // foundInTrash reports whether a slot came back from its host's trash. As after a restart,

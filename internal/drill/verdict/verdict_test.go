@@ -739,10 +739,12 @@ var cases = []struct {
 	{"a guest gives an invited seat back", "", func(s *story) { s.invited("111-1 111").stoodIn() }},
 	{"even to a host that had begun first", "", func(s *story) { s.invited("111-1 111").outrunByAGuest() }},
 	{"but not if that is a guest too", "not-robbed", func(s *story) { s.invited("111-- -11").lateOn(140, "y", "z", "b").outrunByAGuest() }},
-	{"a guest may give way to a liar, which loses the seat before any report", "", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest) }},
-	{"but an honest host would have kept it", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33) }},
+	{"a guest may give way to a liar, which loses the seat before any report", "", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest).swap("e", 32) }},
+	{"but only if a keeper says that it had the seat", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest) }},
+	{"and has had it since the guest", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest).swap("e", 26.5) }},
+	{"but an honest host would have kept it", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33).swap("e", 32) }},
 	{"a liar that is down cannot have had it", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest, down) }},
-	{"nor one that is a guest", "not-robbed", func(s *story) { s.outrunUnseen("111-- -11", 33, dishonest) }},
+	{"nor one that is a guest", "not-robbed", func(s *story) { s.outrunUnseen("111-- -11", 33, dishonest).swap("e", 32) }},
 	{"nor any, if the next shelf was made while the guest had the seat", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 29, dishonest) }},
 	{"nor a guest to another guest", "not-robbed", func(s *story) { s.invited("111-- 111").stoodIn() }},
 	{"a host gives another side's seat back", "", func(s *story) { s.invited("12321 123").stoodIn() }},
@@ -1221,7 +1223,7 @@ func (s *story) outrunByAGuest() {
 }
 
 // outrunUnseen is outrunByAGuest with no report of e, which has some effects from before d has the seat.
-func (s *story) outrunUnseen(invitations string, nextMade float64, effects ...record.Effect) {
+func (s *story) outrunUnseen(invitations string, nextMade float64, effects ...record.Effect) *story {
 	s.invited(invitations).lateOn(140, "y", "z", "b")
 	s.fault("a", 20, forGood, down)
 	s.gain("e", 0, 26)
@@ -1231,6 +1233,13 @@ func (s *story) outrunUnseen(invitations string, nextMade float64, effects ...re
 	s.gain("x", 0, nextMade)
 	s.seats(31, "d", "b", "c")
 	s.seats(34, "x", "b", "c")
+	return s
+}
+
+// swap has a keeper say that it has given a host the seat of slot 0.
+func (s *story) swap(host string, t float64) *story {
+	s.Swaps = append(s.Swaps, record.Swap{At: at(t), Shelf: record.Shelf{Group: "g"}, Host: host})
+	return s
 }
 
 func (s *story) deniedAfterRollback(nodes ...string) {

@@ -112,7 +112,7 @@ func checkProgress(h *history, f *Finding) {
 		if s.Manner != "" || s.From < last.From {
 			continue
 		}
-		if !s.OK() && tooFewInvited.Touches(s.Span) && s.Minus(tooFewInvited).Length() == 0 {
+		if h.putOff(s.Span, s.Outcome) && h.filled().Touches(s.Span) || !s.OK() && tooFewInvited.Touches(s.Span) && s.Minus(tooFewInvited).Length() == 0 {
 			impossible++
 		} else if tried++; s.OK() {
 			acked++
