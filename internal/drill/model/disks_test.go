@@ -3,7 +3,6 @@ package model
 import (
 	"testing"
 	"time"
-
 )
 
 // tinyStorm has the target's weight for each host, in fewer shelves.
