@@ -47,7 +47,7 @@ type Job struct {
 	// Spoiled, if not nil, is told at once of each slot that may end in [Gaps.Miscoded].
 	Spoiled func(offset int64)
 	// Grace, if not zero, is how long the caller can bear to see no progress.
-	// Silent sources are given up on well within it.
+	// Silent sources are given up on well within it, unless no slot can be made without them.
 	Grace time.Duration
 	// Extra makes its reads yield to those of other repairs.
 	Extra bool
@@ -71,10 +71,40 @@ func (g *Gatherer) Rebuild(ctx context.Context, job Job) (Gaps, error) {
 	if err != nil {
 		return Gaps{}, err
 	}
+	r.limitWaits(job.Grace)
+	m := &rebuild{run: r, Job: job}
+	if gaps, err := m.makeAll(ctx); err != nil || !m.needsLateSource() {
+		return gaps, err
+	}
+	// Keepers count a host's slots for as long as it answers within a grace, so a rebuild must be able to use them.
+	if r, err = g.newRun(r.group, r.code, job.heardSources); err != nil {
+		return Gaps{}, err
+	}
+	r.silenceTimeout, r.watchdog = job.Grace, newWatchdog(2*job.Grace)
+	return (&rebuild{run: r, Job: job}).makeAll(ctx)
+}
+
+// needsLateSource reports whether the rebuild made no slot, and gave up on a source that its keeper hears. To wait for that one keeps no good slot waiting.
+func (m *rebuild) needsLateSource() bool {
+	if m.Grace == 0 || m.Extra || m.Background || m.made > 0 || len(m.gaps.Holes) == 0 || len(m.gaps.Miscoded) > 0 {
+		return false
+	}
+	heard := m.heardSources()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.ContainsFunc(heard, func(s api.Source) bool { return m.timedOut[s.Peer.ID] })
+}
+
+func (job Job) heardSources() []api.Source {
+	return slices.DeleteFunc(slices.Clone(job.Sources()), func(s api.Source) bool { return s.Silent })
+}
+
+// makeAll tries each of the job's slots.
+func (m *rebuild) makeAll(ctx context.Context) (_ Gaps, err error) {
+	r, job := m.run, m.Job
 	if r.progress = job.Progress; job.Permit != nil {
 		r.permit = job.Permit
 	}
-	r.limitWaits(job.Grace)
 	r.awaitsRoom = true
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -86,7 +116,6 @@ func (g *Gatherer) Rebuild(ctx context.Context, job Job) (Gaps, error) {
 	} else if job.Background {
 		ctx = rpc.WithClass(ctx, rpc.Background)
 	}
-	m := &rebuild{run: r, Job: job}
 	files := r.files(ctx, job.Places)
 	for _, f := range files {
 		f.writtenOff = job.WriteOffs.Of(f.Offset)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
@@ -13,12 +12,13 @@ import (
 
 // The late host answers well inside the grace, and its slot is one of the last k. The others go before any host can copy it.
 func TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceAnswersLate(t *testing.T) {
-	simtest.RunNamed(t, "by 10 s", func(t *testing.T) {
-		if err := loseAllButALateSource(t, 10*time.Second); err != nil {
-			t.Fatal(err)
-		}
-	})
-	simtest.RunNamed(t, "by 2 minutes", func(t *testing.T) { knownbug.Shows(t, "B5461", loseAllButALateSource(t, 2*time.Minute)) })
+	for _, delay := range []time.Duration{10 * time.Second, 2 * time.Minute, 4 * time.Minute} {
+		simtest.RunNamed(t, "by "+delay.String(), func(t *testing.T) {
+			if err := loseAllButALateSource(t, delay); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
 }
 
 func loseAllButALateSource(t *testing.T, delay time.Duration) error {
