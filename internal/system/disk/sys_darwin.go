@@ -2,6 +2,7 @@ package disk
 
 import (
 	"os"
+	"regexp"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,15 @@ const errDamaged = unix.EDEVERR
 func punch(f *os.File, off, n int64) error {
 	// fpunchhole_t is laid out like the start of fstore_t.
 	return os.NewSyscallError("fcntl", unix.FcntlFstore(f.Fd(), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: off, Length: n}))
+}
+
+// poolOf names the container of an APFS volume, such as /dev/disk3 for /dev/disk3s1. Its volumes share their free space.
+func poolOf(dir string) string {
+	var s unix.Statfs_t
+	if unix.Statfs(dir, &s) != nil || unix.ByteSliceToString(s.Fstypename[:]) != "apfs" {
+		return ""
+	}
+	return regexp.MustCompile(`^/dev/disk\d+`).FindString(unix.ByteSliceToString(s.Mntfromname[:]))
 }
 
 func startSync(*os.File, int64, int64) {}

@@ -86,8 +86,9 @@ func sameDisk(a, b fs.FileInfo) bool {
 // deviceOf takes a folder that need not exist yet. One that cannot be read gets a device of its own.
 func deviceOf(dir string) string {
 	var s unix.Stat_t
-	if unix.Stat(cmp.Or(MountPoint(dir), "/"), &s) != nil {
+	point := cmp.Or(MountPoint(dir), "/")
+	if unix.Stat(point, &s) != nil {
 		return dir
 	}
-	return fmt.Sprint(s.Dev)
+	return cmp.Or(poolOf(point), fmt.Sprint(s.Dev))
 }
