@@ -10,46 +10,19 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // B2303. A link to itself stands in for a damaged inode: it can be neither opened nor described.
 func TestAKeeperStartsThoughAFileThatItCanMakeAgainIsCorrupt(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"lock", "lock/held", "lock/taken", config.StampName(config.Format), "data/" + config.StampName(config.Format),
-		"data/etcd/keeper.pem", "data/etcd/network.pem", "data/index", "data/index/rows"} {
+		"data/etcd/keeper.pem", "data/etcd/network.pem", "data/index", "data/index/rows",
+		"data", "data/etcd", "data/etcd/current", "data/etcd/staged"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			admin, _, log := startWithCorrupt(t, name)
 			log.await(t, "keeper listening")
 			awaitSession(t, admin)
-		})
-	}
-}
-
-func TestAKeeperStartsThoughItsDataFolderIsCorrupt(t *testing.T) {
-	t.Parallel()
-	_, process, log := startWithCorrupt(t, "data")
-	var down error
-	if process.Wait(); process.ProcessState.ExitCode() == failed {
-		down = errors.New(log.String())
-	}
-	knownbug.Shows(t, "B2303", down)
-}
-
-// A sound keeper has its session within a few seconds.
-func TestAMemberServesThoughAFolderOfEtcdsIsCorrupt(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"data/etcd", "data/etcd/current"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			admin, _, log := startWithCorrupt(t, name)
-			log.await(t, "keeper listening")
-			down := lacksSession(t, admin)
-			for end := time.Now().Add(15 * time.Second); down != nil && time.Now().Before(end); time.Sleep(time.Second) {
-				down = lacksSession(t, admin)
-			}
-			knownbug.Shows(t, "B2303", down)
 		})
 	}
 }

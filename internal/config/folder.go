@@ -9,7 +9,16 @@ import (
 )
 
 // DataDir returns where the node of a folder saves all but its key and settings.
-func DataDir(dir string) string { return filepath.Join(dir, "data") }
+func DataDir(dir string) string { return disk.LatestFolder(filepath.Join(dir, "data")) }
+
+// GoRoundCorruption gives a keeper whose [DataDir], or etcd's folder there, is corrupt an empty one. It takes what is corrupt out of etcd's folder.
+// Hosts do without this, as a check of the file system may bring their shelves back.
+func GoRoundCorruption(dir, etcd string) error {
+	if err := disk.Renew(filepath.Join(dir, "data"), etcd); err != nil {
+		return err
+	}
+	return disk.Weed(filepath.Join(DataDir(dir), etcd))
+}
 
 // KeyFile returns where a folder's key is.
 func KeyFile(dir string) string { return filepath.Join(dir, "key.pem") }

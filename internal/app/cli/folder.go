@@ -23,7 +23,8 @@ var errUnmounted = errors.New("no disk is mounted")
 // inFolder runs a node in its folder, which it locks but never makes. The node does not
 // start while its disk is not mounted. If the folder goes or is replaced, the node is stopped with an
 // error, so that whatever supervises it starts it again. The node must write only through data, or below [disk.Pinned.Parent].
-func inFolder(ctx context.Context, dir string, network identity.Network, log *slog.Logger, run func(_ context.Context, data *disk.Pinned) error) error {
+// prepare, if not nil, is called before data is chosen.
+func inFolder(ctx context.Context, dir string, network identity.Network, log *slog.Logger, prepare func() error, run func(_ context.Context, data *disk.Pinned) error) error {
 	mounts := mountsOf(network)
 	if err := checkMounted(dir, mounts); err != nil {
 		return err
@@ -35,6 +36,11 @@ func inFolder(ctx context.Context, dir string, network identity.Network, log *sl
 		return err
 	}
 	defer unlock()
+	if prepare != nil {
+		if err := prepare(); err != nil {
+			log.Warn("cannot go round a corrupt folder; check the file system", "error", err)
+		}
+	}
 	data, err := disk.Pin(config.DataDir(dir), config.LockFile(dir))
 	if err != nil {
 		return folderGone(dir, err)

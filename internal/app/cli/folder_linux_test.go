@@ -43,7 +43,7 @@ func TestANodeDoesNotStartWithoutItsDisk(t *testing.T) {
 
 func TestAFolderThatGoesWhileItsNodeStartsIsNotMadeAgain(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "node")
-	err := inFolder(t.Context(), dir, identity.Network{}, slog.New(slog.DiscardHandler), func(context.Context, *disk.Pinned) error { return nil })
+	err := inFolder(t.Context(), dir, identity.Network{}, slog.New(slog.DiscardHandler), nil, func(context.Context, *disk.Pinned) error { return nil })
 	if !errors.Is(err, disk.ErrGone) {
 		t.Errorf("the start ended with %v", err)
 	}

@@ -152,7 +152,7 @@ func completeHost(settings *config.Host) error {
 }
 
 func runHostFolder(ctx context.Context, dir string, settings config.Host, secret identity.InvitationSecret, log *slog.Logger) error {
-	return inFolder(ctx, dir, settings.Network, log, func(ctx context.Context, data *disk.Pinned) error {
+	return inFolder(ctx, dir, settings.Network, log, nil, func(ctx context.Context, data *disk.Pinned) error {
 		if settings.Count > 0 {
 			return runHosts(ctx, dir, data, settings, secret, log)
 		}

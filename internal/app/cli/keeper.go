@@ -109,7 +109,7 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored
 	if err := errors.Join(os.Unsetenv("HTTPS_PROXY"), os.Unsetenv("https_proxy")); err != nil {
 		return err
 	}
-	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, OpenFiles: disk.OpenFileLimit(), Restored: restored, Link: link.BytesPerSecond(), Log: log}
+	cfg := keeper.Config{Addr: settings.Addr, OpenFiles: disk.OpenFileLimit(), Restored: restored, Link: link.BytesPerSecond(), Log: log}
 	if cfg.Self, err = config.LoadKey(dir); err != nil {
 		return usagef("%v", err)
 	} else if cfg.Self.Role() != identity.Keeper {
@@ -127,10 +127,11 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored
 		cfg.Members = append(cfg.Members, quorum.Member{Peer: rpc.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
 	}
 
-	return inFolder(ctx, dir, cfg.Self.Network(), log, func(ctx context.Context, data *disk.Pinned) error {
+	prepare := func() error { return config.GoRoundCorruption(dir, keeper.EtcdDir) }
+	return inFolder(ctx, dir, cfg.Self.Network(), log, prepare, func(ctx context.Context, data *disk.Pinned) error {
 		stampSoon(ctx, data, log)
 		data.Require(keeper.EtcdDir) // Etcd would go on confirming writes to files that have been deleted.
-		cfg.FS, cfg.IndexFS = data, data.Sub(filepath.Base(disk.SoundPath(filepath.Join(cfg.DataDir, keeper.IndexDir))))
+		cfg.FS, cfg.IndexFS = data, data.Sub(filepath.Base(disk.SoundPath(filepath.Join(config.DataDir(dir), keeper.IndexDir))))
 		cfg.DataDir = data.Path() // Etcd goes by paths.
 		return serveKeeper(ctx, data.Parent(), cfg, settings, metricsAddr, log)
 	})
