@@ -14,7 +14,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // startThreeHosts runs a folder of hosts in a network whose keeper is down.
@@ -159,13 +158,10 @@ func TestAHostThatLeftACountUnwatchedIsNotMadeAgain(t *testing.T) {
 		}
 		return err
 	})
-	time.Sleep(5 * time.Second) // The host, or its parent, gets time to notice.
 	check(t, errors.Join(parent.Process.Signal(unix.SIGTERM), parent.Wait(), os.RemoveAll(left)))
 	startLogged(t, "host", "--dir", dir)
 	awaitNthRunning(t, dir, 2)
-	var madeAgain error
 	if _, err := os.Stat(left); err == nil {
-		madeAgain = errors.New("a host that left with --no-wait has a new folder")
+		t.Error("a host that left with --no-wait has a new folder")
 	}
-	knownbug.Shows(t, "B2308", madeAgain)
 }

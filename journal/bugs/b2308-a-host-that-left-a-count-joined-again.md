@@ -1,6 +1,6 @@
 # B2308: a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted too soon
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the fix of [B2302](b2302-a-count-left-a-killed-host-down.md) found it. One host left, and its folder was deleted. At the next start a new host joined in its place.
@@ -16,13 +16,9 @@ The note was first written when the leaving began. A second model then had `host
 
 At first only `host leave` wrote it, so a script that watched `host status`, as `--no-wait` advises, got none. The cost is that `host status` writes one empty file, or warns that it cannot.
 
-## What is left
-No note is written if neither command runs once the host is safe. Run one before deleting the folder, since nothing else says that its shelves have moved.
-A host does not learn that by itself. The `--count` would have to keep asking the keepers for each host that is leaving, which was not built.
-
-Nor is a note written if `--dir` is a link to the host's folder from elsewhere, as a model that tested the fix saw on real processes. By reading, `--cancel` then removes none either. Name the count's folder, or the host's within it.
+If neither command ran, there was still no note. So the `--count` itself asks the keepers about each host that is leaving, every 10 s and once more before it stops (`keepNotes`). That can delay its stop by 3 s.
+And a `--dir` that is a link to the host's folder is followed. A folder that is deleted before anything has called its host safe is, like a failed disk, made anew.
 
 ## Tests
-`TestAHostThatLeftACountIsNotMadeAgain` and `TestAHostThatHasYetToLeaveACountIsMissed` in `e2e`, and `TestAHostThatStatusCallsSafeHasLeftItsCount` and `TestAHostThatStaysAfterAllLosesItsNote` in `cli`.
-Expected failure: `TestAHostThatLeftACountUnwatchedIsNotMadeAgain`. The one that it replaces had no keeper, so its host was never safe, and no sound fix would have passed it.
-`TestAHostThatIsNamedByALinkGetsItsNote` in `cli` is expected to fail too.
+`TestAHostThatLeftACountIsNotMadeAgain`, `TestAHostThatLeftACountUnwatchedIsNotMadeAgain` and `TestAHostThatHasYetToLeaveACountIsMissed` in `e2e`.
+`TestAHostThatStatusCallsSafeHasLeftItsCount`, `TestAHostThatStaysAfterAllLosesItsNote` and `TestAHostThatIsNamedByALinkGetsItsNote` in `cli`.

@@ -37,6 +37,7 @@ func runHosts(ctx context.Context, dir string, data *disk.Pinned, settings confi
 	defer processes.Stop()
 	var hosts []*childHost
 	dirs := remainingDirs(dir, settings)
+	beside.Go(func() { keepNotes(ctx, dirs) })
 	for i := range settings.Count {
 		nth, err := settings.Nth(i)
 		if err != nil {

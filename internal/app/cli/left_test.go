@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // B2308
@@ -29,5 +28,5 @@ func TestAHostThatIsNamedByALinkGetsItsNote(t *testing.T) {
 	n.check(os.Symlink(leaver, link))
 	n.check(noteLeft(link, true))
 	_, err := os.Stat(leftNote(leaver))
-	knownbug.Shows(t, "B2308", err)
+	n.check(err)
 }

@@ -35,7 +35,7 @@ you should act on. The host need not be running. It fails if the host has not jo
 		gap := ""
 		var failures []error
 		for _, folder := range folders {
-			report, err := reportOn(cmd, folder)
+			report, err := reportAndNote(cmd.Context(), folder, cmd.ErrOrStderr())
 			if err != nil {
 				failures = append(failures, err)
 				continue
@@ -50,17 +50,6 @@ you should act on. The host need not be running. It fails if the host has not jo
 		return errors.Join(failures...)
 	}
 	return cmd
-}
-
-// reportOn is [volunteer.Folder.Report]. The owner may delete a host that it calls safe, so that is noted first.
-func reportOn(cmd *cobra.Command, folder volunteer.Folder) (volunteer.Report, error) {
-	report, err := folder.Report(cmd.Context())
-	if report.Safe && folder.Leaving() { // A --cancel may have come while the keepers were asked.
-		if err := noteLeft(string(folder), true); err != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: keep %s, since its --count cannot remember this without it: %v\n", folder, err)
-		}
-	}
-	return report, err
 }
 
 func newHostLeave() *cobra.Command {
@@ -152,7 +141,7 @@ func awaitLeaving(cmd *cobra.Command, folder volunteer.Folder, timeout time.Dura
 	var told []string
 	var watch volunteer.Watch
 	for pause := 250 * time.Millisecond; ; pause = min(pause*5/4, 10*time.Second) {
-		report, err := reportOn(cmd, folder)
+		report, err := reportAndNote(cmd.Context(), folder, cmd.ErrOrStderr())
 		switch {
 		case cmd.Context().Err() != nil:
 			return errors.New("interrupted. The host is still leaving: run this again to wait for it")
