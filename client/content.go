@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
+	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/client/names"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -27,6 +30,11 @@ func Join(parts ...Content) Content {
 	sums := make([][16]byte, len(parts))
 	for i, part := range parts {
 		sums[i], pieces = part.MD5(), slices.AppendSeq(pieces, part.pieces.All())
+	}
+	if isEmpty := func(p names.Piece) bool { return p.Length == 0 }; slices.ContainsFunc(pieces, func(p names.Piece) bool { return !isEmpty(p) }) {
+		pieces = slices.DeleteFunc(pieces, isEmpty)
+	} else {
+		pieces = pieces[:min(len(pieces), 1)] // It has the term.
 	}
 	return Content{pieces: names.PiecesOf(pieces...)}.SentInParts(sums...)
 }
@@ -66,7 +74,7 @@ type Piece struct {
 	In   Stored    // the stored file that has it; zero if it has yet to be packed
 }
 
-// Pieces returns the content's stretches, in order. It has one, unless it is empty or joined.
+// Pieces returns the content's stretches, in order. It has one, unless it is joined, or empty with no term.
 func (c Content) Pieces() []Piece {
 	pieces := make([]Piece, 0, c.pieces.Len())
 	for p := range c.pieces.All() {
@@ -93,7 +101,7 @@ func SumOfPieces(pieces []Piece) ContentID {
 	return merkle.Sum(all)
 }
 
-// Stored returns the file by whose content ID the content can be fetched. It is zero for one that is empty, packed or joined.
+// Stored returns the file by whose content ID the content can be fetched. It is zero for one that is packed, joined, or empty with no term.
 func (c Content) Stored() Stored {
 	if c.pieces.Len() != 1 || c.pieces.At(0).IsPacked() {
 		return Stored{}
@@ -105,6 +113,8 @@ func (c Content) Stored() Stored {
 func (c *Client) CopyContent(ctx context.Context, content Content, w io.Writer, from, to int64) error {
 	if from < 0 || to < from {
 		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
+	} else if err := c.checkEmpty(ctx, content); err != nil {
+		return err
 	}
 	return c.parts().Names.CopyPieces(ctx, content.pieces, w, from, to)
 }
@@ -112,5 +122,15 @@ func (c *Client) CopyContent(ctx context.Context, content Content, w io.Writer, 
 // CheckEnd returns nil if the hosts can give the end of a content now. Unlike [Client.CopyContent], it takes nothing
 // from memory, and of a pack or a version it reads only the stripes that have the content's own bytes.
 func (c *Client) CheckEnd(ctx context.Context, content Content) error {
-	return c.parts().Names.CheckEnd(ctx, content.pieces)
+	return cmp.Or(c.checkEmpty(ctx, content), c.parts().Names.CheckEnd(ctx, content.pieces))
+}
+
+// checkEmpty returns [ErrExpired] for an empty content that has ended, which no read would show. The clock only chooses when to ask.
+func (c *Client) checkEmpty(ctx context.Context, content Content) error {
+	if _, ends := content.Term(); content.IsTemporary() && content.Size() == 0 && time.Now().After(ends) {
+		if err := c.CheckRunning(WithoutRetries(ctx), content); errors.Is(err, ErrExpired) {
+			return err
+		}
+	}
+	return nil
 }

@@ -107,7 +107,11 @@ func (c Change) row() listing.Row {
 		WrittenS: c.writtenS, EarlierS: c.earlierS,
 	}
 	for p := range c.Content.pieces.All() {
-		r.Extents = append(r.Extents, p.Extent)
+		if p.Length == 0 {
+			r.Empty = &p.Extent
+		} else {
+			r.Extents = append(r.Extents, p.Extent)
+		}
 	}
 	return r
 }

@@ -38,7 +38,7 @@ func (c *Client) Upload(ctx context.Context, r io.Reader, opts ...PutOption) (Co
 	start, err := io.ReadAll(io.LimitReader(streams.UntilDone(ctx, r), MaxPacked+1))
 	if err != nil {
 		return Content{}, errs.Interrupted(ctx, upload.StreamFailure("read the file", err))
-	} else if len(start) == 0 {
+	} else if len(start) == 0 && !putOptionsOf(opts).Term.IsTemporary() { // Only a stored file can end.
 		return Content{}, nil
 	} else if len(start) <= MaxPacked && putOptionsOf(opts).mayPack() {
 		return Content{pieces: names.PiecesOf(names.UnstoredPiece(start)), md5: md5.Sum(start)}, nil

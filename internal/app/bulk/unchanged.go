@@ -95,13 +95,13 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 			}
 			opts = append(opts, client.WithTerm(0)) // The name would refuse these bytes with a term.
 		}
-		if s.DryRun != nil && (u.size() > client.MaxPacked || s.Term.IsTemporary() && u.size() > 0) { // Any other upload stays in memory.
+		if s.DryRun != nil && (u.size() > client.MaxPacked || s.Term.IsTemporary()) { // Any other upload stays in memory.
 			return content, false, s.search(ctx, u)
 		} else if content, err = p.client.UploadOpened(ctx, file, opts...); err == nil && same && u.hasChanged() {
 			err = client.ErrChanged
 		}
 	}
-	if err != nil || old.IsTemporary() || old.Sum() != content.Sum() || old.Size() != content.Size() {
+	if err != nil || old.IsTemporary() || old.Sum() != content.Sum() || old.Size() != content.Size() || content.IsTemporary() && old.Size() == 0 {
 		return content, false, err
 	} else if content.IsTemporary() { // A stream shows only now that its path has its bytes for good.
 		if whole, err := p.isWhole(ctx, old.Pieces()[0].In, client.ProofsOnly); u.isStream() && (whole || isUnderRepair(err)) {

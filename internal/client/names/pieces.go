@@ -58,7 +58,7 @@ func PiecesOf(own ...Piece) Pieces { return Pieces{own: own} }
 
 // ListedPieces returns the pieces of a row of a name. Its extents must never change.
 func ListedPieces(name *slot.Name, r listing.Row) Pieces {
-	return Pieces{listed: r.Extents, name: name, writtenS: r.WrittenS}
+	return Pieces{listed: r.Stored(), name: name, writtenS: r.WrittenS}
 }
 
 // Len returns how many pieces there are.

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
@@ -67,6 +68,9 @@ type Row struct {
 	// These are Unix times. The second is left out if it is before the row's own date. Old rows may lack both.
 	WrittenS int64 `cbor:"10,keyasint,omitempty"` // when the key got the row
 	EarlierS int64 `cbor:"11,keyasint,omitempty"` // the latest date that an earlier row of the key may have had
+
+	// Empty is the stored file of no bytes whose term is that of a row with no extents. It is not among those, or earlier releases would refuse the listing.
+	Empty *Extent `cbor:"12,keyasint,omitempty"`
 }
 
 // Extent is a stretch of a stored file, or of a version of the same name.
@@ -108,6 +112,18 @@ func (e Extent) isValid() bool {
 	return inBounds && inFile && e.Offset == 0
 }
 
+func (e Extent) isEmptyFile() bool {
+	return e == Extent{File: merkle.Sum(nil), Root: e.Root, Term: e.Term, EndsS: e.EndsS} && e.Term.Validate() == nil && e.Term.IsTemporary() && e.EndsS != 0
+}
+
+// Stored returns the row's extents, or its [Row.Empty].
+func (r Row) Stored() []Extent {
+	if r.Empty != nil {
+		return []Extent{*r.Empty}
+	}
+	return r.Extents
+}
+
 // Size returns the bytes in the row's file.
 func (r Row) Size() (size int64) {
 	for _, e := range r.Extents {
@@ -125,7 +141,7 @@ func (r Row) Validate() error {
 		return fmt.Errorf("key %.80q is deleted, and yet has content", r.Key)
 	case len(r.Extents) > MaxExtents || r.Parts < 0 || r.Parts > MaxExtents:
 		return fmt.Errorf("key %.80q has over %d parts", r.Key, MaxExtents)
-	case slices.ContainsFunc(r.Extents, func(e Extent) bool { return !e.isValid() }):
+	case slices.ContainsFunc(r.Extents, func(e Extent) bool { return !e.isValid() }), r.Empty != nil && (len(r.Extents) > 0 || !r.Empty.isEmptyFile()):
 		return fmt.Errorf("key %.80q points at bytes that no file has", r.Key)
 	case r.attributeBytes() > MaxAttributes || len(r.Meta) > maxMeta:
 		return fmt.Errorf("key %.80q has over %d bytes of attributes, or over %d of them", r.Key, MaxAttributes, maxMeta)
@@ -153,7 +169,7 @@ func (r Row) attributesAreText() bool {
 }
 
 func (r Row) equal(o Row) bool {
-	return r.Key == o.Key && r.Deleted == o.Deleted && slices.Equal(r.Extents, o.Extents) && r.ModifiedNS == o.ModifiedNS &&
+	return r.Key == o.Key && r.Deleted == o.Deleted && slices.Equal(r.Stored(), o.Stored()) && r.ModifiedNS == o.ModifiedNS &&
 		r.MD5 == o.MD5 && r.Parts == o.Parts && r.ContentType == o.ContentType && maps.Equal(r.Meta, o.Meta) && r.Checksum == o.Checksum &&
 		r.WrittenS == o.WrittenS && r.EarlierS == o.EarlierS
 }
@@ -161,8 +177,8 @@ func (r Row) equal(o Row) bool {
 // Weight estimates the bytes that a row takes when encoded. Only writers use it, to decide where to cut.
 func (r Row) Weight() int {
 	const perRow, perExtent, perThirdHash, perTerm, perPair = 34, 82, 35, 10, 4
-	weight := perRow + len(r.Key) + perExtent*len(r.Extents) + r.attributeBytes() + perPair*len(r.Meta)
-	for _, e := range r.Extents {
+	weight := perRow + len(r.Key) + perExtent*len(r.Stored()) + r.attributeBytes() + perPair*len(r.Meta)
+	for _, e := range r.Stored() {
 		if e.IsPacked() && e.File != (slot.ContentID{}) && e.Root != (slot.Hash{}) {
 			weight += perThirdHash
 		} else if e.Term.IsTemporary() {

@@ -17,6 +17,18 @@ func TestAnObjectThatHasEndedIsAbsent(t *testing.T) {
 	s := startSwarmWith(t, swarm.Options{Hosts: 4, Keepers: 3, K: 2, N: 4, Deadline: 20 * time.Second, Terms: "20s,7d"})
 	brief, f := startFront(t, s.Config, "--keep", "daily=20s"), startFront(t, s.Config, "--keep", "daily=7d")
 	f.want(t, 200, "PUT /daily", "")
+	// B5127. These are stored first, so that they end first.
+	if brief.want(t, 200, "PUT /daily/old/_SUCCESS", "").header.Get("X-Amz-Expiration") == "" {
+		t.Error("an empty object has no end")
+	}
+	brief.wantObject(t, "/daily/old/_SUCCESS", "")
+	for _, parts := range [][]string{{"", ""}, {"some", ""}} {
+		path := "/daily/old/parts-" + parts[0]
+		if failed := brief.sendParts(brief.begin(t, path), parts, []int{0, 1}, 1, false); len(failed) > 0 {
+			t.Fatal(failed)
+		}
+		brief.wantObject(t, path, parts[0])
+	}
 	etag := brief.want(t, 200, "PUT /daily/old/a", "ends").header.Get("ETag")
 	brief.want(t, 200, "PUT /daily/old/b", "", "X-Amz-Copy-Source: /daily/old/a")
 	f.want(t, 200, "PUT /daily/recent/a", "stays")
@@ -44,7 +56,9 @@ func TestAnObjectThatHasEndedIsAbsent(t *testing.T) {
 	f.want(t, 204, "DELETE /daily/old/b", "")
 	gateway := server{url: s.Gateway}
 	brief.want(t, 404, "HEAD /daily/old/b", "")
-	gateway.want(t, 410, "HEAD /names/daily@3/old/b", "")
+	for _, request := range []string{"HEAD /names/daily@6/old/b", "HEAD /names/daily/old/_SUCCESS", "GET /names/daily/old/_SUCCESS"} {
+		gateway.want(t, 410, request, "")
+	}
 }
 
 // BenchmarkListingPastAMillionEndedRows takes about five minutes, most of it the term.
