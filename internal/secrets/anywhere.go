@@ -17,6 +17,11 @@ type Scan struct {
 	member *Search // likewise from a header
 	tail   []byte  // too short to be a header
 	left   int64   // bytes to come of a key that was found
+
+	// A member whose start lies in two pieces may be a key with a stray piece in its middle. So it is trusted only once a header follows it.
+	cut      *Search
+	cutBytes int  // of it so far
+	withNext bool // a stray piece may have put the rest of a key into the next
 }
 
 // Undecided is as [Search.Undecided].
@@ -26,7 +31,7 @@ func (s *Scan) Undecided() (bytes int) {
 			bytes = max(bytes, search.unjudged())
 		}
 	}
-	return bytes
+	return max(bytes, s.cutBytes)
 }
 
 // Next reports whether the next piece of the file of that name, or the undecided bytes before it, may have some of a key.
@@ -34,10 +39,16 @@ func (s *Scan) Next(name string, piece io.Reader) (found bool, _ error) {
 	if s.start == nil {
 		s.start = NewSearch(name)
 	}
+	if found, s.withNext = s.withNext, s.left > 0; s.member != nil && s.cut == nil {
+		s.cut, s.cutBytes = s.member.Clone(), s.member.unjudged()
+	}
 	for buffer := make([]byte, blockSize+readSize); ; {
 		kept := copy(buffer, s.tail)
 		n, err := piece.Read(buffer[kept:])
 		found, s.left = found || s.left > 0, max(s.left-int64(n), 0)
+		if s.breaksAfterCut(buffer[kept : kept+n]) {
+			found, s.withNext = true, true
+		}
 		_, atStart := s.follow(&s.start, buffer[kept:kept+n])
 		if inMember := s.findMembers(buffer[:kept+n]); atStart || inMember {
 			found = true
@@ -48,6 +59,24 @@ func (s *Scan) Next(name string, piece io.Reader) (found bool, _ error) {
 			return found, err
 		}
 	}
+}
+
+// breaksAfterCut reports whether the next bytes show that the tar does not go on after the cut member. A long member is trusted, as it is no key.
+func (s *Scan) breaksAfterCut(b []byte) (breaks bool) {
+	for s.cut != nil && len(b) > 0 {
+		n, wantsHeader := s.cut.step(len(b)), s.cut.stage == header
+		_, _ = s.cut.Write(b[:n]) // A find ends the search.
+		b, s.cutBytes = b[n:], s.cutBytes+n
+		if breaks = s.cut.stage == over || s.cutBytes > 3*Window; breaks || s.cut.skip > Window || wantsHeader && s.cut.stage != header {
+			s.cut, s.cutBytes = nil, 0
+		}
+	}
+	return breaks
+}
+
+// step returns how many of some bytes lie before the end of the stretch.
+func (s *Search) step(bytes int) int {
+	return int(min(s.skip+int64(s.want-len(s.got)), int64(bytes)))
 }
 
 // findMembers judges the member after each header in b, which begins with the tail.
@@ -71,7 +100,7 @@ func (s *Scan) findMembers(b []byte) (found bool) {
 // It trusts no header's size beyond that, as the rest of the member may be missing.
 func (s *Scan) follow(under **Search, b []byte) (rest []byte, found bool) {
 	for search := *under; search != nil && len(b) > 0; {
-		n := int(min(search.skip+int64(search.want-len(search.got)), int64(len(b))))
+		n := search.step(len(b))
 		size := max(search.restOfData()-int64(n), 0)
 		if search.stage == fileStart {
 			size = Window

@@ -18,17 +18,26 @@ A part with such a key is *suspect*, and stays in `TMPDIR` until the Complete, w
 | Refuse a suspect part | Anyone could write a tar into a block |
 | Search again from each part's start | It misses a stray part in the middle of a tar |
 
+A stray part may also lie within the key, or between it and its header, so that no stretch of what was sent is a key. But it then breaks the tar.
+So a member whose start lies in two parts is trusted only once a header follows it where its size says. If none does, the parts from its start on are suspect, and the next one too.
+
 ## Cost
 Each part is read once more. The scan takes 5.6 GB/s of random bytes on one core (`BenchmarkScan`). A suspect part and the one before it wait for the Complete.
 
 ## What is left
-- A stray part that lies within the key, or between it and its header. Then no stretch of what was sent is a key. To stop this, a front would have to keep every part that ends within the start of a member, which in a tar of small files is nearly all.
+- Stray parts that carry the tar on soundly from the middle of the key, or several in a row there.
+- A stray part within a key file that is in no tar, which takes parts far below S3's least size.
 - A V7 tar, whose headers have no magic, is found only at a part's start, and only its first member.
-- Of a key file that is in no tar, the parts beyond 64 KiB after the bytes that show it.
+- Of a key file that is in no tar, the parts well beyond 64 KiB after the bytes that show it.
 - Once the front's room runs out, an upload with over 1 GiB of suspect parts has them stored.
 
+## Proposed as a limit
+Take a sound, harmless tar in which every part ends within the start of a text member, and is larger than `TMPDIR`. It must be stored (P195, P632), so some part must leave before the Complete.
+The sender can always go on with a later part that, joined to that one, makes the member a key, and list only those. Up to then its requests are those of the harmless upload. So with a bounded disk, some such upload publishes half of a key.
+The last three cases above could each be narrowed, but not this one. None is known to come from a real client: they all list every part that they have sent.
+
 ## Tests
-`TestNoKeyLeavesInATarWhoseCompleteOmitsAPart` in `s3/cmd/holdfast-s3`, whose last case is an expected failure, and `TestAScanWithholdsAllOfAKeyAtAnyOffset` in `internal/secrets`. `TestSuspectPartsKeepTheirRoomUpToABound` in `s3/internal/front` has the bound.
+`TestNoKeyLeavesInATarWhoseCompleteOmitsAPart` in `s3/cmd/holdfast-s3`, whose last case, a stray part that keeps the tar sound, is an expected failure, and `TestAScanWithholdsAllOfAKeyAtAnyOffset` in `internal/secrets`. `TestSuspectPartsKeepTheirRoomUpToABound` in `s3/internal/front` has the bound.
 `TestNoByteOfAKeyReachesAHost` wanted a part that begins as a PEM key to be stored before the Complete. It now wants that part kept and then accepted, and the next one stored at once.
 
 ## Known issue

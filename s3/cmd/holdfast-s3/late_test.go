@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
@@ -42,10 +43,14 @@ func TestNoKeyLeavesInATarWhoseCompleteOmitsAPart(t *testing.T) {
 		t.Fatal("the key left after a part that made the search lose its place")
 	case leaks(cutInto(1500, madeUpKey), 0, random(size)):
 		t.Fatal("a key left that is all of the chosen parts")
+	case leaks(parts, 3, random(size)), leaks(parts, 3, string(make([]byte, size))), leaks(parts, 3, tarAcross(t, size, "")[:size]):
+		t.Fatal("the key left with a stray part in its middle")
 	}
+	// With this stray part, the parts are the start of a sound and harmless tar, which could go on for terabytes.
+	const restOfKey = 2048
 	var leaked error
-	if leaks(parts, 3, random(size)) {
-		leaked = errors.New("the hosts have a key that was sent with other bytes in its middle")
+	if leaks(parts, 3, tarAcross(t, 3*size, strings.Repeat(" ", len(madeUpKey)))[3*size:][:restOfKey]+tarAcross(t, 9*size, "")[:512]+random(size-restOfKey)) {
+		leaked = errors.New("the hosts have a key whose halves were sent as parts of other members")
 	}
 	knownbug.Shows(t, "B5153", leaked)
 }
