@@ -14,9 +14,10 @@ A front that has no term for a bucket shows a temporary object there with the ET
 To store the bytes again at the copy would not do: rclone deletes its file even if that copy fails, and sends none if the dates match.
 
 It costs this: such an object has different ETags at fronts with and without the term, and rclone restores it without its date from the latter.
+A file that was restored so [still matched](b5590-a-restored-file-was-moved-back-and-lost.md), as did any under `--update`. Both are mended.
 
 ## What is left
-Under `--checksum` or `--size-only`, rclone compares only sizes if it has no MD5. It stores nothing, deletes the file and exits 0.
+Under `--checksum` or `--size-only`, rclone compares only sizes if it has no MD5. It stores nothing, deletes the file and exits 0. Under `--refresh-times` it does the same, but exits 1.
 
 ## A fix that was undone: a made-up MD5
 If a listing's ETag is no MD5, `--checksum` sends a HEAD and looks for the metadata `md5chksum`. So a signed HEAD was given a random one, and a GET none, since a download is checked against what its GET said. `move --checksum` then stored the file for good.
@@ -42,7 +43,11 @@ A second model checked this with rclone 1.60, 1.63 and 1.73. `move --size-only` 
 | Make the object permanent when it is listed | A read would spend quota, and undo the term that the writer chose |
 | Record the term with the bucket, or give readers a key of their own | Either should escape the argument, but is a new feature. Neither was tried |
 
-So a fix is not impossible, but we know of none without a wrong answer, a refusal or a new feature.
+## Proposed as a limit
+In rclone's source (`equal` and `pairChecker`, 1.60 to 1.76), a move deletes a file whenever `equal` is true, and no error on the way stops that. Under `--size-only` it is true as soon as the listed size is the file's.
+Under `--checksum` it is false only for an MD5 that differs, or a HEAD that fails. The first is the made-up MD5, and the second [empties folders](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md#a-fix-that-was-undone-409-for-an-old-rclone).
+The one step in which a move and a restore differ is setting the date, and neither flag reaches it. The class GLACIER would mend `--refresh-times` there, but 1.73 gives a source's class to its copy at another provider.
+A restore sends the same requests, so every answer that makes the move safe is a wrong answer or a refusal to a reader of a sound object.
 
 ## Tests
 `TestAnswersThatToolsActOn` in `s3/cmd/holdfast-s3`, which has an expected failure for what is left.

@@ -15,7 +15,7 @@ That costs each signed HEAD a report from the keepers for each piece, and up to 
 ## What is left
 Under `--checksum` or `--size-only`, rclone goes by the listing alone. It stores nothing, deletes the file and exits 0.
 An object whose hosts are only away is shown as it is, and so is one whose lost piece is not found in time.
-What is mended also causes [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md).
+What is mended also caused [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md). Since the fix of that, `--no-update-modtime` does the same in an rclone before 1.68, and `--update`, `--use-server-modtime` and `--refresh-times` no longer do.
 
 ## A fix that was undone: listings that ask the keepers
 A signed listing asked the keepers which rows might be lost, 512 stored files in a new call, `/v1/lost`, and gave those an ETag that is no MD5. rclone then sent a HEAD, which had [a made-up MD5](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#a-fix-that-was-undone-a-made-up-md5), and `move --checksum` stored the file again.
@@ -27,6 +27,10 @@ A signed page of 1,000 stored files took 19 ms where it had taken 10. A model th
 It could not have stopped `--size-only` either. The code is in [the patch](../unmerged/b5121-b5125-b5360-attempt.patch), and the same scripts show none of this now.
 
 [B5121's options](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#what-else-could-be-done) for a listing hold here too. A page could be failed for rclone alone, and need not keep every signed client from it, but that is the refusal which was undone.
+
+## Proposed as a limit
+[B5121's argument](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#proposed-as-a-limit) holds here: under either flag, a move and a restore send the same requests, and act on one comparison.
+If the object matches, the move deletes the last copy. If it does not, a restore in place destroys that copy, and a sync deletes it if the key is left out. A refusal keeps rclone from the sound objects on the page.
 
 ## Tests
 `testCopyOfLostObject` in `s3/cmd/holdfast-s3`, which has an expected failure for what is left, and `TestAHeadDoesNotWaitForEveryPieceWhileAKeeperIsSilent`.

@@ -1,4 +1,4 @@
-# B5361: `rclone sync` from a key that is both an object and a folder can delete local files, if its HEAD fails
+# B5361: `rclone sync` from a key that is both an object and a folder can delete local files, if a proxy fails its HEAD
 
 Status: partly fixed. Effect: loss.
 
@@ -11,21 +11,22 @@ These runs had `--low-level-retries 2`, and so six HEADs. With its default retri
 rclone sends a HEAD to learn whether its source is a file, and takes any error for "it is a folder". The listing of `d/state.tar/` is then rightly empty, and it syncs that.
 
 ## Fix
-A client whose `User-Agent` begins with `rclone/` gets 400 for an empty listing of `KEY/` if `KEY` is a live object in the same version (`checkEmptyFolder`). The idea was the tester's. In the same runs rclone now exits 1, and `DIR` is untouched.
+A client whose `User-Agent` begins with `rclone/` gets 400 for an empty listing of `KEY/` if `KEY` is a live object in the same version (`checkFolder`). The idea was the tester's. In the same runs rclone now exits 1, and `DIR` is untouched.
+If there are keys under `KEY/` too, rclone may mean that folder. So that listing is refused only for 15 minutes after the front has failed one of rclone's HEADs, or has started. With both keys, 1.60 emptied `DIR` through the earlier front, and through one that had just started it did not.
 
 | option | why not |
 |---|---|
 | Refuse every client | S3 allows that listing, and a client may use it to learn that a key is no folder |
-| Refuse only after a HEAD that this front has failed | It never sees one that a proxy refused, or that came while it was down |
+| Refuse a folder that has keys at all times | `rclone copy` of a tree in which a file has become a folder would fail for good |
 | Refuse only old versions | Debian's and conda-forge's builds give no version |
 
 ## Cost
 rclone cannot list `KEY/`, or copy to it as its destination, while `KEY` is an object and nothing is under it. A sync of the folder above still works, also where a file has become a folder.
-Each empty folder that rclone lists costs a search for one key.
+If keys are under it, the same holds for those 15 minutes. Each folder that is checked costs a search for one key.
 
-## What is left
-If there are keys under `KEY/` too, the listing is that of a real folder, and cannot be refused without keeping rclone from them. By reading, rclone then syncs that folder over `DIR`.
-With `--user-agent`, rclone is not recognised.
+## What is left, proposed as a limit
+The key is both an object and a folder, and its HEAD fails where this front cannot know: at a proxy, on the link or at another front. The front then gets one listing, the very request of `rclone sync front:b/KEY/ DIR`, which must work.
+rclone mended this in 1.72. With `--user-agent`, it is not recognised.
 
 ## Tests
-`testObjectIsNoEmptyFolder` in `s3/cmd/holdfast-s3`, which has an expected failure for what is left.
+`testObjectIsNoEmptyFolder` in `s3/cmd/holdfast-s3`, and `TestAFrontDoubtsRclonesListingsOnceItHasFailedAHead` in `s3/internal/front`, which has an expected failure for what is left.

@@ -4,6 +4,7 @@ package main
 
 import (
 	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -268,10 +269,16 @@ func testCopyOfLostObject(t *testing.T) {
 	}
 	knownbug.Shows(t, "B5125", broken)
 
-	var overwritten error
+	// B5360: an old rclone must find the MD5 of its file, so as not to download over it, and yet send it again in a move.
 	const inPlace = "User-Agent: rclone/v1.60.1"
-	if head := f.do("HEAD /b/lost", "", inPlace); head.status == 200 && head.header.Get("X-Amz-Meta-Mtime") == "" && f.do("GET /b", "", inPlace).status == 200 {
-		overwritten = errors.New("it is shown as unlike its file to an rclone that would download it over that file")
+	sum := md5.Sum([]byte(lost))
+	if shown := f.want(t, 200, "HEAD /b/lost", "", inPlace).header; shown.Get("X-Amz-Meta-Md5chksum") != base64.StdEncoding.EncodeToString(sum[:]) ||
+		shown.Get("X-Amz-Storage-Class") != "GLACIER" || shown.Get("X-Amz-Meta-Mtime") == "1" {
+		t.Errorf("an old rclone is shown %v", shown)
+	}
+	var overwritten error
+	if f.want(t, 200, "HEAD /b/lost", "", "User-Agent: rclone/v1.73.3", "Amz-Sdk-Invocation-Id: 1").header.Get("X-Amz-Meta-Md5chksum") == "" {
+		overwritten = errors.New("it is shown as unlike its file to an rclone that, with --inplace, would download it over that file")
 	}
 	knownbug.Shows(t, "B5360", overwritten)
 }

@@ -33,13 +33,6 @@ func TestAnswersThatToolsActOn(t *testing.T) {
 	t.Run("a move onto itself", func(t *testing.T) { testMoveOntoItself(t, f) })
 	t.Run("an object that is listed as a folder", func(t *testing.T) { testObjectIsNoEmptyFolder(t, f) })
 	t.Run("a temporary object in a bucket with no term", func(t *testing.T) { testTemporaryAmongPermanent(t, f, keeping) })
-	t.Run("an empty object in a bucket with a term", func(t *testing.T) {
-		var broken error
-		if keeping.want(t, 200, "PUT /b/_SUCCESS", "").header.Get("X-Amz-Expiration") == "" {
-			broken = errors.New("it has no end")
-		}
-		knownbug.Shows(t, "B5127", broken)
-	})
 	t.Run("objects of many pieces", func(t *testing.T) { testPageOfManyPieces(t, f, c, name) })
 	t.Run("stalled temporary uploads", func(t *testing.T) { testStalledTemporaryUploads(t, keeping) })
 	t.Run("no length", func(t *testing.T) { testPutWithNoLength(t, f) })
@@ -136,6 +129,11 @@ func testTemporaryAmongPermanent(t *testing.T, f, keeping server) {
 		t.Errorf("it is shown with %v, and listed as %s", shown, listing)
 	}
 	keeping.want(t, 304, "HEAD /b/snapshot", "", "If-None-Match: "+md5)
+	const rclone = "User-Agent: rclone/v1.73.3"
+	first, second := f.want(t, 200, "HEAD /b/snapshot", "", rclone).header, f.want(t, 200, "HEAD /b/snapshot", "", rclone).header
+	if date := first.Get("X-Amz-Meta-Mtime"); date == second.Get("X-Amz-Meta-Mtime") || first.Get("X-Amz-Storage-Class") == "GLACIER" || first.Get("X-Amz-Meta-Md5chksum") != "" {
+		t.Errorf("B5590: a file that rclone has restored would match %v", first)
+	}
 	var broken error
 	if strings.Contains(listing, "<Size>10</Size>") {
 		broken = errors.New("it is listed with its file's size, which is all that rclone compares under --checksum or --size-only")

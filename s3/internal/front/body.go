@@ -77,11 +77,6 @@ func (b body) spool(giveBack func()) (*part, error) {
 	if err != nil {
 		return nil, fmt.Errorf("spool the part (TMPDIR says where): %w", err)
 	}
-	return b.spoolTo(s)
-}
-
-// spoolTo discards the spool if it fails.
-func (b body) spoolTo(s *spool) (*part, error) {
 	sum := md5.New()
 	size, err := io.CopyBuffer(io.MultiWriter(s, sum), io.LimitReader(b, b.size+1), make([]byte, 256<<10))
 	p, err := b.part(size, fmt.Sprintf("%x", sum.Sum(nil)), err)

@@ -16,7 +16,7 @@ type part struct {
 	checksum checksum
 	arrived  time.Time
 	spool    *spool // nil if it was stored as it arrived
-	isHeld   bool   // in its spool until the Complete; see [holdRoom]
+	isHeld   bool   // in its spool until the Complete; see [tempRoom.hold]
 
 	ofItself atomic.Pointer[stretch] // if it was copied from its upload's own key, which the upload does not change otherwise
 

@@ -104,17 +104,16 @@ func (f *front) receivePart(u *upload, number int32, b body) (*part, error) {
 		u.mu.Unlock()
 		if closed != nil {
 			return nil, b.refuse(closed)
-		} else if s := f.holdSpool(u, b.size); s != nil {
-			p, err := b.spoolTo(s)
-			if err != nil {
-				return nil, f.s3Error(err)
+		} else if giveBack := f.room.hold(u, b.size); giveBack != nil {
+			p, err := b.spool(giveBack)
+			if err == nil {
+				p.isHeld = true
 			}
-			p.isHeld = true
-			return p, nil
+			return p, f.s3Error(err)
 		} else if isCleared {
 			return f.receive(b, client.WithTerm(u.term), client.WithoutPacking(), client.WithoutSearch())
 		}
-		giveBack, freed := f.spoolRoom.take(b.size, isNext)
+		giveBack, freed := f.room.spool(b.size, isNext)
 		if giveBack != nil {
 			p, err := b.spool(giveBack)
 			return p, f.s3Error(err)
@@ -218,7 +217,7 @@ func (f *front) searchUpTo(u *upload, number int32) (err error) {
 // stay, or behind numbers that will never come, or too many may be suspect.
 func (f *front) makeRoom(u *upload) (err error) {
 	u.update(func() {
-		if all, suspect := u.spoolRoomUsed(); u.checkOpen() == nil && all >= maxBehindDoubted {
+		if all, suspect := u.spoolRoomUsed(); u.checkOpen() == nil && all >= min(maxBehindDoubted, f.room.forEarly()/2) {
 			for _, p := range u.parts {
 				p.isDoubted, p.isSuspect = false, p.isSuspect && suspect <= maxSuspect
 			}
@@ -231,7 +230,7 @@ func (f *front) makeRoom(u *upload) (err error) {
 	return f.storeCleared(u)
 }
 
-// spoolRoomUsed returns the upload's share of [spoolRoom]. The caller holds the lock.
+// spoolRoomUsed returns the upload's share of the spools that are not held. The caller holds the lock.
 func (u *upload) spoolRoomUsed() (all, suspect int64) {
 	for _, p := range u.spooled {
 		if size := max(p.size, leastSpooled); !p.isHeld {

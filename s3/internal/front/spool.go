@@ -30,28 +30,63 @@ func (s *signal) fire() {
 	}
 }
 
-// spoolRoom counts the bytes of all spools.
-type spoolRoom struct {
-	mu    sync.Mutex
-	used  int64
-	freed signal
+// tempRoom is the account of the parts in TMPDIR. Held parts have a share of their own, so they never keep a search waiting.
+type tempRoom struct {
+	mostHeld int64
+	free     func() (int64, error)
+
+	mu            sync.Mutex
+	held, spooled int64
+	freed         signal
 }
 
-// take returns a function that gives the room back, or else a channel that is closed when it is worth asking again.
-func (r *spoolRoom) take(size int64, isNext bool) (giveBack func(), freed <-chan struct{}) {
+// hold returns a function that gives the room back, or nil if a part of the upload cannot be held. It leaves as
+// much free as is held, since some of that has yet to be written, and a Complete may need a copy of it.
+func (r *tempRoom) hold(u *upload, size int64) (giveBack func()) {
+	free, err := r.free()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	size = max(size, leastSpooled)
-	if r.used+size > maxSpooled || !isNext && r.used+size > maxSpooledEarly {
+	all := r.held + max(size, leastSpooled)
+	if u.isSplit = u.isSplit || err != nil || all > r.mostHeld || u.held+size > maxWhole || all+spareTemp > free; u.isSplit {
+		return nil
+	}
+	return r.count(func(sign int64) { r.held, u.held = r.held+sign*max(size, leastSpooled), u.held+sign*size })
+}
+
+// forEarly returns the most bytes of spools beside which a part may come early. On a small disk that is half, or such parts would leave no room for the next.
+func (r *tempRoom) forEarly() int64 {
+	free, err := r.free()
+	if err != nil {
+		return maxSpooledEarly // If TMPDIR is unusable, the spool's error says so.
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return min(maxSpooledEarly, (free+r.spooled)/2)
+}
+
+// spool returns a function that gives the room back, or else a channel that is closed when it is worth asking again.
+func (r *tempRoom) spool(size int64, isNext bool) (giveBack func(), freed <-chan struct{}) {
+	most := int64(maxSpooled)
+	if size = max(size, leastSpooled); !isNext {
+		most = r.forEarly()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.spooled+size > most {
 		return nil, r.freed.awaited()
 	}
-	r.used += size
+	return r.count(func(sign int64) { r.spooled += sign * size }), nil
+}
+
+// count calls add with 1, and returns a function that calls it with -1. The caller holds the lock.
+func (r *tempRoom) count(add func(sign int64)) (undo func()) {
+	add(1)
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.used -= size
+		add(-1)
 		r.freed.fire()
-	}, nil
+	}
 }
 
 // spool is a temporary file with one part.

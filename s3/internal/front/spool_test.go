@@ -14,9 +14,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/secrets"
 )
 
+func ampleDisk() (int64, error) { return 1 << 40, nil }
+
 func spoolingFront() (*front, *upload) {
 	search := secrets.NewSearch("")
-	return &front{life: context.Background(), log: slog.New(slog.DiscardHandler)},
+	return &front{life: context.Background(), log: slog.New(slog.DiscardHandler), room: tempRoom{free: ampleDisk}},
 		&upload{parts: map[int32]*part{}, spooled: map[int32]*part{}, partSearch: partSearch{search: search}}
 }
 
@@ -31,7 +33,7 @@ func (f *front) receiveText(u *upload, number int32) (*part, error) {
 func TestPartsThatComeEarlyLeaveRoomForTheNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, u := spoolingFront()
-		giveBack, _ := f.spoolRoom.take(maxSpooledEarly, false)
+		giveBack, _ := f.room.spool(maxSpooledEarly, false)
 		began := time.Now()
 		_, err := f.receiveText(u, 2)
 		if refusal, _ := err.(s3err.APIError); refusal.HTTPStatusCode != http.StatusServiceUnavailable || time.Since(began) != maxPartWait {
@@ -48,8 +50,8 @@ func TestPartsThatComeEarlyLeaveRoomForTheNext(t *testing.T) {
 		}
 		f.uploads.add(u)
 		time.Sleep(uploadTimeout + time.Second)
-		if f.uploads.add(&upload{}); f.spoolRoom.used != 0 {
-			t.Errorf("a part that was replaced, and one that was abandoned, still take %d bytes", f.spoolRoom.used)
+		if f.uploads.add(&upload{}); f.room.spooled != 0 {
+			t.Errorf("a part that was replaced, and one that was abandoned, still take %d bytes", f.room.spooled)
 		}
 	})
 }
@@ -100,5 +102,18 @@ func TestTheSearchPassesOverMissingNumbersOnlyOnceRoomRunsOut(t *testing.T) {
 	arrived()
 	if err := f.makeRoom(u); err != nil || !u.isCleared(last-2) || u.isCleared(last) {
 		t.Errorf("%d of %d have been searched: %v", u.searched, last, err)
+	}
+}
+
+// B5591.
+func TestPartsThatComeEarlyDoNotFillASmallDisk(t *testing.T) {
+	const disk, part = 2 << 30, 64 << 20
+	var written int64
+	room := tempRoom{free: func() (int64, error) { return disk - written, nil }}
+	for giveBack, _ := room.spool(part, false); giveBack != nil; giveBack, _ = room.spool(part, false) {
+		written += part
+	}
+	if next, _ := room.spool(part, true); written != disk/2 || next == nil {
+		t.Errorf("early parts take %d of %d bytes; the next has room: %v", written, int64(disk), next != nil)
 	}
 }

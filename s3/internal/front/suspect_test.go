@@ -9,7 +9,7 @@ import (
 // B5153. A stranger can make every part of a snapshot suspect, and those must not take all of the room.
 func TestSuspectPartsKeepTheirRoomUpToABound(t *testing.T) {
 	for suspects, wantKept := range map[int32]bool{2: true, 3: false} {
-		f := &front{life: t.Context()}
+		f := &front{life: t.Context(), room: tempRoom{free: ampleDisk}}
 		u := &upload{parts: map[int32]*part{}, spooled: map[int32]*part{}, partSearch: partSearch{search: new(client.SecretSearch), searched: 4}}
 		for number := range u.searched {
 			u.keep(number+1, &part{size: maxSuspect / 2, isSuspect: number < suspects, isTended: true}) // No request of this test is to store it.

@@ -34,13 +34,15 @@ type upload struct {
 	began       time.Time
 	used        time.Time // guarded by the lock of uploads
 
+	// The lock of [tempRoom] guards these.
+	held    int64 // bytes, in parts that are held or on their way to that
+	isSplit bool  // a part could not be held
+
 	mu        sync.Mutex   // held throughout a Complete or an Abort, so that one of them wins
 	ended     atomic.Bool  // set under mu
 	listed    atomic.Int64 // len(parts), for those who cannot wait for mu
 	received  atomic.Int64 // bytes, in all parts
 	unstored  atomic.Int64 // bytes, in spooled
-	held      atomic.Int64 // bytes, in parts that are held or on their way to that
-	isSplit   atomic.Bool  // a part could not be held
 	parts     map[int32]*part
 	spooled   map[int32]*part // those of parts that may not be stored yet
 	inDoubt   *completion     // one that failed after its version may have been offered

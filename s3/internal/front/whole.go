@@ -7,7 +7,6 @@ import (
 	"hash"
 	"io"
 	"slices"
-	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/client"
 )
@@ -24,46 +23,6 @@ const (
 	// spareTemp bytes of TMPDIR are left for the bodies that are being stored.
 	spareTemp = 1 << 30
 )
-
-// holdRoom counts the bytes of all held parts. It is apart from [spoolRoom], so they never keep a search waiting.
-type holdRoom struct {
-	most int64
-	free func() (int64, error) // in TMPDIR
-	used atomic.Int64
-}
-
-// take returns a function that gives the room back, or nil if a part of the upload cannot be held. It leaves as
-// much free as is held, since some of that has yet to be written, and a Complete may need a copy of it.
-func (r *holdRoom) take(u *upload, size int64) (giveBack func()) {
-	if r.most == 0 || u.isSplit.Load() {
-		return nil
-	}
-	counted := max(size, leastSpooled)
-	all, own := r.used.Add(counted), u.held.Add(size)
-	giveBack = func() {
-		r.used.Add(-counted)
-		u.held.Add(-size)
-	}
-	if free, err := r.free(); err == nil && all <= r.most && own <= maxWhole && all+spareTemp <= free {
-		return giveBack
-	}
-	giveBack()
-	u.isSplit.Store(true)
-	return nil
-}
-
-// holdSpool returns a spool in which to hold a part, or nil.
-func (f *front) holdSpool(u *upload, size int64) *spool {
-	giveBack := f.holdRoom.take(u, size)
-	if giveBack == nil {
-		return nil
-	}
-	s, err := newSpool(giveBack)
-	if err != nil {
-		u.isSplit.Store(true)
-	}
-	return s
-}
 
 // storeParts stores the parts that complete an upload, which have been searched. The caller holds the upload's lock.
 func (f *front) storeParts(parts []*part, term client.Term) (client.Content, error) {

@@ -20,11 +20,11 @@ func TestAPartIsHeldOnlyWhileThereIsRoom(t *testing.T) {
 		"a full disk":      {DefaultHold, spareTemp + 3*part, 3 * part, nil},
 		"a missing TMPDIR": {DefaultHold, 1 << 40, 0, os.ErrNotExist},
 	} {
-		room, u := &holdRoom{most: c.most, free: func() (int64, error) { return c.free, c.err }}, new(upload)
-		for room.take(u, part) != nil {
+		room, u := &tempRoom{mostHeld: c.most, free: func() (int64, error) { return c.free, c.err }}, new(upload)
+		for room.hold(u, part) != nil {
 		}
-		if room.used.Load() != c.want || room.take(u, 1) != nil {
-			t.Errorf("with %s, %d bytes are held, not %d", name, room.used.Load(), c.want)
+		if room.held != c.want || room.hold(u, 1) != nil {
+			t.Errorf("with %s, %d bytes are held, not %d", name, room.held, c.want)
 		}
 	}
 }
