@@ -344,6 +344,22 @@ func TestASlotThatHasLostItsHeaderAndTheLogNeedsItsSuccessorsProof(t *testing.T)
 	}
 }
 
+// B1672. What a drop with no successor can send to the trash is of no use to anyone, even once a keeper has named it again.
+func TestCellsThatNothingNamesServeNoReader(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.stock(100_000)
+	const heads = 2 * slot.Align
+	r.want("", overwrite(r.locate(s, 0).File, heads, shelf.SlotsAt+slot.Align-heads))
+	r.restart()
+	r.want("", r.seal(s, 3, 0))
+	r.wantProofs(s, "-+")
+	sh := must(r.host.store.Get(s.ID))
+	defer sh.Close()
+	if _, err := sh.Slot(s.Slots[0].Offset); !shelf.IsLoss(err) { // Reads, shares and a rebuild's reuse of blocks all begin there.
+		t.Errorf("opening the slot gave %v", err)
+	}
+}
+
 func TestASlotThatHasLostItsHeaderAndTheLogIsNotDroppedWithNoSuccessor(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.stock(100_000)

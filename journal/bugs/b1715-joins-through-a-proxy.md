@@ -24,3 +24,7 @@ A model that tested it then showed that the guests of a private network with suc
 ## A second attempt
 A host was allowed no private address but the one that it calls from. The expected failure then passed, and two other tests of `members` failed, one of them for a host that calls over IPv4 and names its IPv6 address.
 By reading, it also shuts out the LAN's hosts that come through the proxy, and still lets a stranger name any port of the proxy. It was not kept.
+
+## Proposed as a limit
+A host at the proxy's own address, or another on the LAN that comes through the proxy, must be able to name a private address. A stranger's join through that proxy comes from the same address with the same bytes, as keys are free.
+So whatever refuses the one refuses the other, as both attempts found. Only the admin knows that an address is a proxy's, and to say so is a new setting.

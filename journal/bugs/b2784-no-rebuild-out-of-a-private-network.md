@@ -10,6 +10,10 @@ Nothing is freed. The file can be read from inside, `stat` does not call it whol
 
 A fix would have the old host send its shelf to the new one.
 
+## Proposed as a limit
+No host outside can open a connection to one inside, and every transfer of a shelf is opened by its receiver. A host inside could rebuild it, but that leaves it inside.
+So no choice of hosts or orders moves the bytes. It takes a new way to send a shelf, or keepers that carry it, and either is a new feature.
+
 ## Tests
 `TestAFileIsMovedOutOfAPrivateNetwork` in `internal/keeper/tests/members` is expected to fail.
 

@@ -24,7 +24,7 @@ A shelf that needs over a third of the deadline takes a step of its clock whenev
 Such a shelf is still late. But since files are stored in parts, no new one is that large. A group is full once its shelf would take a twentieth of the deadline,
 and a part adds 41 MiB at most. At the default deadline the two are safe on links from 0.7 Mbit/s. What is left is a file that 0f04413 stored whole, or a large `--shelf-size`.
 
-## What is left
+## What is left, proposed as a limit
 Until it stops, the liar does all that an honest host does, and afterwards it can refuse its work to the next host. So the keeper must treat the two alike. To be safe from n−k liars, it must have
 n−k+1 hosts at work one rebuild's time before the deadline. For a shelf that takes over half of the seat's time, that is before an honest first host has finished.
 So either every such shelf is begun by seventeen hosts, which was [B814](b814-many-hosts-rebuilt-one-large-shelf.md), or a liar can make one late. The first costs the swarm up to seventeen times the bytes

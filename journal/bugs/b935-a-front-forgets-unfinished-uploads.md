@@ -13,5 +13,9 @@ Keeping the list in a name would cost a version for each part. The client could 
 A front was built whose parts' ETags also named their stored files. On real processes aws-cli and rclone each completed an upload through it, so those two do not need the MD5.
 Resuming from such ETags was not built. A new front could not know that an upload had been aborted or completed, so a late Complete could overwrite a later write. That is worse than this bug.
 
+## Proposed as a limit
+To go on, a new front must know the upload's parts, the bytes of those that waited in `TMPDIR`, and whether it was aborted or completed. Those spools have no names, so that a crash leaves no key on the disk.
+All three would need a durable record of uploads, shared by all fronts, which is a new feature. No acknowledged object is at stake.
+
 ## What a user sees
 A multipart upload fails with `NoSuchUpload` if its front restarts, or if its requests go to different fronts. Begin it again, through one front. The parts already stored still count against the quota.
