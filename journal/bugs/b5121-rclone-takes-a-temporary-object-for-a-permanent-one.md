@@ -14,10 +14,11 @@ A front that has no term for a bucket shows a temporary object there with the ET
 To store the bytes again at the copy would not do: rclone deletes its file even if that copy fails, and sends none if the dates match.
 
 It costs this: such an object has different ETags at fronts with and without the term, and rclone restores it without its date from the latter.
-A file that was restored so [still matched](b5590-a-restored-file-was-moved-back-and-lost.md), as did any under `--update`. Both are mended.
+A file that was restored so [still matched](b5590-a-restored-file-was-moved-back-and-lost.md), as did any under `--update`. Both are mended, but `--update` still deletes a file that is older than the object's own `mtime`, as at any provider.
 
 ## What is left
-Under `--checksum` or `--size-only`, rclone compares only sizes if it has no MD5. It stores nothing, deletes the file and exits 0. Under `--refresh-times` it does the same, but exits 1.
+Under `--checksum` or `--size-only`, rclone compares only sizes if it has no MD5. It stores nothing, deletes the file and exits 0. Under `--refresh-times` it does the same, but may report an error.
+In a bucket with a term, those two flags also keep an object's old end. So does a plain move by 1.68 or later whose [copy onto the key](b5593-a-moved-file-kept-its-old-term.md) fails, as when the allowance is spent. It reports that, but deletes the file.
 
 ## A fix that was undone: a made-up MD5
 If a listing's ETag is no MD5, `--checksum` sends a HEAD and looks for the metadata `md5chksum`. So a signed HEAD was given a random one, and a GET none, since a download is checked against what its GET said. `move --checksum` then stored the file for good.

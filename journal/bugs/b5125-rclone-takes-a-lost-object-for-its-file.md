@@ -14,8 +14,8 @@ That costs each signed HEAD a report from the keepers for each piece, and up to 
 
 ## What is left
 Under `--checksum` or `--size-only`, rclone goes by the listing alone. It stores nothing, deletes the file and exits 0.
-An object whose hosts are only away is shown as it is, and so is one whose lost piece is not found in time.
-What is mended also caused [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md). Since the fix of that, `--no-update-modtime` does the same in an rclone before 1.68, and `--update`, `--use-server-modtime` and `--refresh-times` no longer do.
+With `--user-agent`, rclone is also shown as it is an object that is [only in doubt](b5594-a-lost-object-passed-for-sound-while-keepers-restarted.md).
+What is mended also caused [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md). Since the fix of that, `--no-update-modtime` does the same in an rclone before 1.68, and `--use-server-modtime` and `--refresh-times` no longer do. `--update` does only if the file is older than the object's `mtime`, or before 1.68, if the object has none.
 
 ## A fix that was undone: listings that ask the keepers
 A signed listing asked the keepers which rows might be lost, 512 stored files in a new call, `/v1/lost`, and gave those an ETag that is no MD5. rclone then sent a HEAD, which had [a made-up MD5](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#a-fix-that-was-undone-a-made-up-md5), and `move --checksum` stored the file again.

@@ -14,7 +14,7 @@ By reading, [a temporary object in a bucket with no term](b5121-rclone-takes-a-t
 
 ## Fix
 We had thought that no description is safe both ways. But if the MD5s match and the dates do not, rclone only sets the destination's date, and there the two directions differ. On a file that works, and nothing is downloaded.
-On an object of the class GLACIER rclone knows that it cannot, and sends the file again. So rclone's signed HEAD of a lost object has that class and [a date that no file has](b5590-a-restored-file-was-moved-back-and-lost.md), and before 1.68 the true MD5 (`lostForRclone`).
+On an object of the class GLACIER rclone knows that it cannot, and sends the file again. So rclone's signed HEAD of a lost object has that class and [a date that no file has](b5590-a-restored-file-was-moved-back-and-lost.md), and before 1.68 the true MD5 (`shownToRclone`).
 
 On real processes, with every slot overwritten, and the cutoff for several streams lowered to stand for a large file. "Lost" means that no copy was left:
 

@@ -11,6 +11,7 @@ B5121's fix hid the metadata `mtime`. rclone then goes by `Last-Modified`, gives
 
 ## Fix
 rclone's signed HEAD of such an object, or of a lost one, gets an `mtime` that is 3 to 60 s before the true one, and another each time (`dateOfNoFile`). Both moves now store the file.
+A model that tested the clients showed `--update` with an object that has no `mtime`. That is dated 1980, unless its MD5 is shown too, when a restore would give a file that date.
 Copies to a bucket with a term and to one without, `check`, `sync`, `copy --checksum` and aws-cli's `cp` gave the right bytes afterwards.
 Other clients get no such date: aws-cli would copy it, and [a move onto the same key](b5120-a-move-onto-itself-deleted-the-object.md) would then pass for a change.
 

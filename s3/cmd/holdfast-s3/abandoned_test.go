@@ -255,6 +255,9 @@ func testCopyOfLostObject(t *testing.T) {
 		}
 	}
 	awaitState("unavailable", "lost")
+	if shown := f.want(t, 200, "HEAD /b/lost", "", "User-Agent: rclone/").header; shown.Get("X-Amz-Meta-Mtime") == "1" {
+		t.Errorf("B5594: an object that cannot be read is shown with %v", shown)
+	}
 	f.want(t, 503, "POST "+u, completion(partXML(1, lost))) // B2196: its hosts may be back within the grace.
 	awaitState("lost")
 	f.want(t, 400, "POST "+u, completion(partXML(1, lost)))

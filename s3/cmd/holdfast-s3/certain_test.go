@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -133,6 +134,10 @@ func testTemporaryAmongPermanent(t *testing.T, f, keeping server) {
 	first, second := f.want(t, 200, "HEAD /b/snapshot", "", rclone).header, f.want(t, 200, "HEAD /b/snapshot", "", rclone).header
 	if date := first.Get("X-Amz-Meta-Mtime"); date == second.Get("X-Amz-Meta-Mtime") || first.Get("X-Amz-Storage-Class") == "GLACIER" || first.Get("X-Amz-Meta-Md5chksum") != "" {
 		t.Errorf("B5590: a file that rclone has restored would match %v", first)
+	}
+	keeping.want(t, 200, "PUT /b/undated", "a snapshot")
+	if date, err := strconv.ParseFloat(f.want(t, 200, "HEAD /b/undated", "", rclone).header.Get("X-Amz-Meta-Mtime"), 64); err != nil || date > 1e9 {
+		t.Errorf("B5590: under --update, an object that is dated %v would pass for newer than its file (%v)", date, err)
 	}
 	var broken error
 	if strings.Contains(listing, "<Size>10</Size>") {

@@ -13,7 +13,7 @@ import (
 )
 
 // Hosts read all of an upload to prove it, which can take far longer than the minute that S3's clients wait for a byte.
-// So a long Complete is answered as Amazon answers one: 200, then spaces, then the result or the error.
+// So a long Complete or copy is answered as Amazon answers one: 200, then spaces, then the result or the error.
 const (
 	spaceEvery = 10 * time.Second
 	// An upload within both of these is quick to prove, and always gets its true status.

@@ -1,18 +1,13 @@
 package front
 
 import (
-	"bytes"
 	"context"
-	"encoding/base64"
 	"errors"
-	"fmt"
 	"maps"
-	"math/rand/v2"
-	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/client"
@@ -46,76 +41,53 @@ func (f *front) asShown(bucket string, o client.Object) client.Object {
 
 // asShownTo is [front.asShown] for a HEAD or a GET. A signed HEAD may be that of a tool which is deciding whether to send a file.
 func (f *front) asShownTo(request context.Context, bucket string, o client.Object) (client.Object, types.StorageClass) {
-	r, shown := httpOf(request), f.asShown(bucket, o)
+	r := httpOf(request)
 	if !r.IsHead() || len(r.Request.Header.Peek("Authorization")) == 0 {
-		return shown, ""
-	} else if isLost := f.seemsLost(o.Content); isLost || f.isOutOfPlace(bucket, o) {
-		if shown = unmatchable(o); isRclone(&r.Request.Header) {
-			shown.Meta["mtime"] = dateOfNoFile(o)
-			if isLost {
-				return lostForRclone(shown, o, len(r.Request.Header.Peek("Amz-Sdk-Invocation-Id")) == 0) // 1.68 was the first to send that.
-			}
-		}
+		return f.asShown(bucket, o), ""
 	}
-	return shown, ""
-}
-
-func isRclone(h *fasthttp.RequestHeader) bool {
-	return bytes.HasPrefix(h.UserAgent(), []byte("rclone/"))
-}
-
-// dateOfNoFile returns a date a little before an object's own, and another each time. With none, rclone would
-// go by Last-Modified, which a restore gives to the file, and a move of that file would store nothing.
-func dateOfNoFile(o client.Object) string {
-	date, err := strconv.ParseFloat(o.Meta["mtime"], 64)
-	if err != nil {
-		date = float64(o.Modified.Unix())
+	ctx, cancel := context.WithTimeout(f.life, lossSearch)
+	defer cancel()
+	_, isLost, isDoubted := f.lostPiece(ctx, o.Content)
+	if isRclone(&r.Request.Header) {
+		return shownToRclone(o, rcloneView{
+			isOld:  len(r.Request.Header.Peek("Amz-Sdk-Invocation-Id")) == 0,
+			isLost: isLost, isDoubted: isDoubted, isOutOfPlace: f.isOutOfPlace(bucket, o),
+		})
+	} else if isLost {
+		return unmatchable(o), ""
 	}
-	return fmt.Sprintf("%.6f", date-3-57*rand.Float64()) // FAT's dates have steps of two seconds.
-}
-
-// lostForRclone tells an rclone that downloads in place the MD5, or it would do so over the last copy. It then wants only to set the date.
-// On a file it does. In the class GLACIER it cannot, and sends the file again. No readable object gets that class, which rclone passes on to copies.
-func lostForRclone(shown, o client.Object, downloadsInPlace bool) (client.Object, types.StorageClass) {
-	if sum, ok := o.Meta["md5chksum"]; downloadsInPlace && o.Parts == 0 {
-		shown.Meta["md5chksum"] = base64.StdEncoding.EncodeToString(o.MD5[:])
-	} else if downloadsInPlace && ok {
-		shown.Meta["md5chksum"] = sum
-	}
-	return shown, types.StorageClassGlacier
+	return f.asShown(bucket, o), ""
 }
 
 // lossSearch is how long a HEAD looks for a lost piece. While a keeper is silent, the report on each takes a second.
 const lossSearch = 3 * time.Second
-
-// seemsLost reports whether some of a content is found to be lost within [lossSearch].
-func (f *front) seemsLost(content client.Content) bool {
-	ctx, cancel := context.WithTimeout(f.life, lossSearch)
-	defer cancel()
-	_, found := f.lostPiece(ctx, content)
-	return found
-}
 
 type lostError struct{ cid client.ContentID }
 
 func (e lostError) Error() string { return e.cid.String() + " is lost" }
 
 // lostPiece returns a stored file of a content that the keepers know is lost. It finds none if they do not answer.
-func (f *front) lostPiece(ctx context.Context, content client.Content) (_ client.ContentID, found bool) {
+// The content is doubted unless they say that all of it can be read.
+func (f *front) lostPiece(ctx context.Context, content client.Content) (_ client.ContentID, found, isDoubted bool) {
 	checks, ctx := errgroup.WithContext(client.WithoutRetries(ctx))
 	checks.SetLimit(32)
-	for _, piece := range content.Pieces() {
+	var readable atomic.Int64
+	pieces := content.Pieces()
+	for _, piece := range pieces {
 		if ctx.Err() != nil {
 			break
 		}
 		checks.Go(func() error {
 			report, err := f.client.QuickStat(ctx, piece.In.CID)
-			if err == nil && report.State == "lost" && (report.Root == piece.In.Root || len(report.Roots) <= 1) || errors.Is(err, client.ErrCatalogLost) {
+			isOurs := err == nil && (report.Root == piece.In.Root || len(report.Roots) <= 1)
+			if isOurs && report.State == "lost" || errors.Is(err, client.ErrCatalogLost) {
 				return lostError{piece.In.CID}
+			} else if err == nil && (!isOurs || report.State != "unavailable") {
+				readable.Add(1)
 			}
 			return err
 		})
 	}
 	lost, found := errors.AsType[lostError](checks.Wait())
-	return lost.cid, found
+	return lost.cid, found, readable.Load() < int64(len(pieces))
 }

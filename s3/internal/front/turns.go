@@ -69,6 +69,8 @@ func (g *gate) turnsFor(c fiber.Ctx) *turns {
 		return &g.downloads
 	case size > client.MaxPacked || size == -1 || route == "PUT copy" && c.Request().URI().QueryArgs().Has("uploadId"): // -1 is a body in chunks.
 		return &g.uploads
+	case route == "PUT copy" && g.hasTerm(c) && c.Get("X-Amz-Metadata-Directive") == "REPLACE": // It may store the bytes again.
+		return &g.uploads
 	}
 	return &g.writes
 }

@@ -78,6 +78,7 @@ var errCopyOntoItself = invalidRequest("this copies an object onto itself, and c
 
 // CopyObject gives another key the same stored bytes, and so the same ETag, checksum and end.
 // Within a bucket it copies what the source has in the version just before its own, so it undoes no other write.
+// A copy onto a temporary object's own key begins a new term, as tools send that in place of a file whose bytes are unchanged.
 func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInput) (out s3response.CopyObjectOutput, _ error) {
 	bucket, first, err := f.copySource(request, *in.CopySource)
 	if err != nil {
@@ -93,12 +94,23 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 	began := startOf(request)
 	change, within := f.writing(request, *in.Bucket, client.Object{Key: *in.Key, Content: first.Content}), bucket == *in.Bucket
 	bucket = strings.Clone(bucket)
-	if within {
+	renews := within && first.Key == *in.Key && first.Content.IsTemporary() && change.Temporary
+	if renews {
+		keepCallerWaiting(request)
+		if change.Content, err = f.storeAgain(first.Content, f.terms[bucket]); err != nil {
+			return out, err
+		}
+	} else if within {
 		change.From = first.Key
 	}
-	change.Describe = func(source, _ *client.Object) (a client.Attributes, _ error) {
+	fresh := change.Content
+	change.Describe = func(source, current *client.Object) (a client.Attributes, _ error) {
 		if !within {
 			source = &first
+		} else if renews && current != nil && current.Content.Sum() != first.Content.Sum() {
+			return a, slowDown("the object was replaced while it was copied")
+		} else if renews {
+			source = current
 		}
 		if source == nil {
 			return a, s3err.GetAPIError(s3err.ErrNoSuchKey)
@@ -109,6 +121,9 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 		}
 		if a = source.Attributes; replaces {
 			a.ContentType, a.Meta = given.ContentType, given.Meta
+		}
+		if renews && fresh.Sum() != first.Content.Sum() { // Its parts have become one file.
+			a.MD5, a.Parts, a.Checksum = fresh.MD5(), 0, ""
 		}
 		if a.Modified.Before(began) || a.Modified.After(time.Now()) {
 			a.Modified = began
@@ -122,6 +137,17 @@ func (f *front) CopyObject(request context.Context, in s3response.CopyObjectInpu
 		return out, err
 	}
 	return s3response.CopyObjectOutput{CopyObjectResult: result}, nil
+}
+
+// storeAgain stores some content's bytes for a term from now. They are public already.
+func (f *front) storeAgain(content client.Content, term client.Term) (client.Content, error) {
+	body, err := f.fetch(content, 0, content.Size())
+	if err != nil {
+		return content, err
+	}
+	defer body.Close()
+	fresh, err := f.client.Upload(f.life, body, client.WithExpectedSize(content.Size()), client.WithTerm(term), client.WithoutSearch(), client.WithReadBack())
+	return fresh, f.s3Error(err)
 }
 
 // deletion has the conditions of HTTP, and those that S3 adds. One that expects an object fails for a key that is absent, so of several that race one wins.
