@@ -218,7 +218,7 @@ func (b *versionBatch) draft(ctx context.Context, base *Version, changes map[str
 func (b *versionBatch) store(ctx context.Context, next draft) error {
 	began := time.Now()
 	commit, err := b.name.publish(ctx, next)
-	if b.version = next.number; errs.CodeOf(err) == rpc.Denied && !commit.tried {
+	if b.version = next.number; isRefusal(err) && !commit.tried {
 		b.version = 0 // It cannot take effect, and the empty version that would settle a doubt would be refused too.
 	} else if commit.contended {
 		b.opposed = true

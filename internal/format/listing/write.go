@@ -34,8 +34,9 @@ func (r Record) IsSettled(shape Shape) bool { return weightOf(r.Changes) <= shap
 
 // Settle moves a record's changes into its tree, if they are more than the shape allows. It returns the same listing, and the
 // new nodes, which must be stored before any version that has it. Every extent must name its file or version.
-// Rows that would go into a gap stay above it. If they are too many for that, the error is the [Gap].
-func (r Record) Settle(src Source, shape Shape) (_ Record, nodes [][]byte, err error) {
+// Rows that would go into a gap stay above it. If they are too many for that, the gap is full, and the excess stays in the record.
+// That keeps it from being settled, so every later write finds the gap. If one of a write's own rows lies in it, the error is the [Gap].
+func (r Record) Settle(src Source, shape Shape, own ...Row) (_ Record, nodes [][]byte, err error) {
 	if r.IsSettled(shape) {
 		return r, nil, nil
 	}
@@ -51,16 +52,29 @@ func (r Record) Settle(src Source, shape Shape) (_ Record, nodes [][]byte, err e
 	if err != nil || len(level) == 0 {
 		return Record{}, nil, err
 	}
+	rest := slices.Clone(r.Changes)
+	for _, gap := range w.full {
+		inGap := func(row Row) bool { return gap.Has(row.Key) }
+		if rest = slices.DeleteFunc(rest, inGap); slices.ContainsFunc(own, inGap) || weightOf(w.excess) > maxHeldBytes {
+			return Record{}, nil, gap
+		}
+	}
+	if weightOf(rest) <= shape.RecordBytes && len(w.full) > 0 { // or every write would store the full node again
+		return r, nil, nil
+	}
 	for height := top.Height + 1; len(level) > 1; height++ {
 		level = w.writeInner(height, level, nil)
 	}
-	return Record{Tree: level[0].Node}, w.nodes, nil
+	return Record{Tree: level[0].Node, Changes: w.excess}, w.nodes, nil
 }
 
 type writer struct {
 	src   Source
 	shape Shape
 	nodes [][]byte
+
+	full   []*Gap
+	excess []Row // that had no room above those
 }
 
 // rewrite returns the nodes that replace n once it has some newer rows: none, one or several, all of n's height.
@@ -71,16 +85,22 @@ func (w *writer) rewrite(at position, n *Node, newer []Row) ([]Child, error) {
 	}
 	var children []Child
 	var kept []Row
-	held := 0
+	held := weightOf(n.Rows)
 	for i, flush := range w.chooseFlushes(n, rows) {
 		from, to := n.rowsFor(i, rows)
 		var child *Node
 		if flush {
 			var err error
-			if child, err = at.child(n, i).read(w.src); err != nil {
-				if held += weightOf(rows[from:to]); !isGap(err) || held > maxHeldBytes {
-					return nil, err
-				}
+			if child, err = at.child(n, i).read(w.src); err != nil && !isGap(err) {
+				return nil, err
+			}
+			if first, end := n.rowsFor(i, newer); err != nil && held+weightOf(newer[first:end]) > maxHeldBytes {
+				w.full, w.excess = append(w.full, err.(*Gap)), append(w.excess, newer[first:end]...)
+				from, to = n.rowsFor(i, n.Rows)
+				children, kept = append(children, n.Children[i]), append(kept, n.Rows[from:to]...)
+				continue
+			} else if err != nil {
+				held += weightOf(newer[first:end])
 			}
 		}
 		if child == nil {
