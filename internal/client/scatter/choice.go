@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -27,6 +28,8 @@ const (
 	gigabit = 125_000_000
 	// nearby is the round trip under which hosts are on this machine or its own network. There the processor is the limit, and relaying takes more of it.
 	nearby = 3 * time.Millisecond
+	// That holds only from fastUplink on, which is 200 Mbit/s. A store of under worthProbing bytes takes it on trust.
+	fastUplink, worthProbing = 2 * usualUplink, 4 << 20
 	// stripesPerStall is how many stripes a rate limit must allow in the time after which hosts give up. They see nothing until one is whole.
 	stripesPerStall = 8
 	// remembered is how long a measure counts, since links change.
@@ -60,12 +63,13 @@ func (m measure[T]) get() (value T) {
 
 func (m *measure[T]) set(value T) { m.value, m.at = value, time.Now() }
 
-// choice is what a client knows of which way is quicker. It relays, unless its hosts are nearby, it has too little to send to make up for the
+// choice is what a client knows of which way is quicker. It relays, unless its hosts are nearby and its uplink fast, it has too little to send to make up for the
 // round trips, or a large ticket has gone more quickly without. It tries that only when relaying has left its uplink idle. It is safe for concurrent use.
 type choice struct {
 	mu       sync.Mutex
 	trip     measure[time.Duration] // to a typical host, with no queue
 	nearby   measure[bool]
+	probed   measure[float64] // bytes a second; see [Sender.probeUplink]
 	peak     measure[float64] // the most bytes a second that the uplink has carried
 	relayed  measure[float64] // bytes of file a second, of the latest large ticket that went that way
 	direct   measure[float64]
@@ -185,7 +189,7 @@ func (s *Sender) Wants(files []slot.Entry) bool {
 		if uplink = float64(limit.Limit()); uplink*s.core.Trust().Set().Deadline.UploadStall().Seconds() < stripesPerStall*erasure.StripeSize {
 			return false
 		}
-	} else if c.nearby.get() {
+	} else if c.nearby.get() && (c.probed.get() >= fastUplink || c.probed.get() == 0 && c.underWay < worthProbing) {
 		return false
 	}
 	saved := float64(c.underWay) * (code.DiskCost() - 1) / uplink
@@ -211,7 +215,9 @@ func (s *Sender) Prefers(ctx context.Context, signed identity.Signed[api.Ticket]
 	if s.choice.distance() == 0 {
 		s.timeHosts(ctx, hosts)
 	}
-	s.noteIfNearby(hosts)
+	if s.noteIfNearby(hosts); s.Wants(files) {
+		s.probeUplink(ctx, hosts)
+	}
 	good := slices.DeleteFunc(slices.Clone(hosts), func(p rpc.Peer) bool { return isBadRelay(p.ID) })
 	return areEnoughRelays(len(good), len(hosts)) && s.Wants(files) && !s.choice.takeTrial(sizeOf(files))
 }
@@ -261,4 +267,49 @@ func (s *Sender) noteIfNearby(hosts []rpc.Peer) {
 		defer s.choice.mu.Unlock()
 		s.choice.nearby.set(true)
 	}
+}
+
+// paddedEcho is [api.Echo] with bytes that a host reads and ignores.
+var paddedEcho = rpc.Call[padding, rpc.None]{Path: api.Echo.Path, Class: api.Echo.Class}
+
+type padding struct {
+	Bytes []byte `cbor:"1,keyasint"`
+}
+
+// probeUplink times about a megabyte to nearby hosts, since a ticket cannot change its way once it has shown that to be slow.
+// It goes by the better of two tries, and by most of the hosts, so that a pause or a silent host is not taken for a slow link.
+func (s *Sender) probeUplink(ctx context.Context, hosts []rpc.Peer) {
+	const each = 48 << 10
+	if core.Enter(ctx, s.probing) != nil {
+		return
+	}
+	defer func() { <-s.probing }()
+	c := &s.choice
+	c.mu.Lock()
+	isNeeded := c.nearby.get() && c.probed.get() == 0 && (s.core.Throttle.Up == nil || s.core.Throttle.Up.Limit() > usualUplink)
+	c.mu.Unlock()
+	calls, rate := max(len(hosts), 24), 1.0
+	if !isNeeded {
+		return
+	}
+	for try := 0; try < 2 && rate < fastUplink; try++ {
+		began, ended := time.Now(), make(chan struct{}, calls)
+		for i := range calls {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, s.core.Timing().SlowHost)
+				defer cancel()
+				_, _ = paddedEcho.Do(ctx, s.core.RPC, hosts[i%len(hosts)], padding{make([]byte, each)})
+				ended <- struct{}{}
+			}()
+		}
+		for range calls * 2 / 3 {
+			<-ended
+		}
+		if rate = float64(calls*each) / max(time.Since(began), time.Microsecond).Seconds(); rate < fastUplink/8 {
+			break // which no pause is likely to explain, and a second try would take long
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.probed.set(rate)
 }

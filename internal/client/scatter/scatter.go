@@ -60,11 +60,13 @@ type Sender struct {
 	uplink uplink
 	choice choice
 	room   *room
+
+	probing chan struct{} // is held during [Sender.probeUplink]
 }
 
 // New returns a sender. It starts nothing.
 func New(c *core.Core) *Sender {
-	return &Sender{core: c, uplink: newUplink(c.Throttle.Up), room: &room{maxConns: c.MaxConns, held: map[identity.ID]int{}, tickets: map[identity.ID]int{}}}
+	return &Sender{core: c, probing: make(chan struct{}, 1), uplink: newUplink(c.Throttle.Up), room: &room{maxConns: c.MaxConns, held: map[identity.ID]int{}, tickets: map[identity.ID]int{}}}
 }
 
 // maxEncoders keep up with one ticket's hosts. Each holds a codeword of 1 MiB, and a window's stripes may all begin at once.
@@ -241,11 +243,11 @@ func (r *run) beginStripes(now time.Time) (waiting bool) {
 
 // heard takes a host's report.
 func (r *run) heard(index int, at api.Assembly) {
-	const handshakeTrips, besidesHeads = 4, 3 << 10 // for a new connection, and in a request with its ticket
+	const besidesHeads = 3 << 10 // in a request with its ticket. That takes one round trip, as [Sender.timeHosts] has left connections
 	now, wasOpening := time.Now(), r.plan.opened.IsZero()
 	arrived, spread := r.plan.heard(now, index, at)
 	if wasOpening && !r.plan.opened.IsZero() {
-		r.uplink.noteOpening(len(r.Slots)*(len(r.Heads)+besidesHeads), now.Sub(r.began)-handshakeTrips*r.choice.distance())
+		r.uplink.noteOpening(len(r.Slots)*(len(r.Heads)+besidesHeads), now.Sub(r.began)-r.choice.distance())
 	}
 	for _, t := range spread {
 		// A short stripe overtakes long ones on any link.

@@ -3,19 +3,19 @@ package scatter_test
 import (
 	"fmt"
 	"testing"
-
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
-// At 2 Mbit/s the same store sends each byte once.
+// B3140
 func TestAStoreOnAnUplinkOfOneMegabitSendsEachByteOnce(t *testing.T) {
-	run(t, nil, func(s *swarm) {
-		c := s.client(1 * mbit)
-		defer c.Close()
-		var broken error
-		if cost, _ := c.store(8 * mib); cost > 1.2 {
-			broken = fmt.Errorf("it sent %.2f bytes for each", cost)
-		}
-		knownbug.Shows(s.t, "B3140", broken)
-	})
+	for _, link := range []int64{mbit, mbit / 2, mbit / 4} {
+		t.Run(fmt.Sprint(link), func(t *testing.T) {
+			run(t, nil, func(s *swarm) {
+				c := s.client(link)
+				defer c.Close()
+				if cost, _ := c.store(8 * mib); cost > 1.2 {
+					s.t.Errorf("it sent %.2f bytes for each", cost)
+				}
+			})
+		})
+	}
 }
