@@ -1,6 +1,6 @@
 # B5044: with no keeper, one silent host makes `ls` of a name take over a minute, or time out
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the core found it on real processes. The keeper was dead, and one of eight hosts, which held nothing, was silent, as a machine is that has been switched off.
@@ -10,10 +10,12 @@ A model that tested the core found it on real processes. The keeper was dead, an
 Any host may have another version with the same number, so each search waits 10 s for the silent one (`candidatesAt` in `client/names/history.go`). A version takes two searches in a row, and `Name.Highest` about four more.
 Each waits for the same host afresh, and `Highest` drops what it has found if the time runs out.
 
-A client could remember who has missed a sweep, and ask for two numbers in one. That has not been tried.
+## Fix
+A client remembers which hosts it has waited for in vain, until they answer. Later sweeps still ask them. But a search for every version of a number, or for a guess, ends once only those are left and have had a second.
+A search for a number that is needed, and of which nothing has been found, still waits in full. So does any read of a file. A timeout now gives the highest version found: see [B5560](b5560-a-search-that-timed-out-denied-a-name.md).
+
+## What it costs
+A host that has missed a sweep, and then takes over a second to answer, is not heard on the question whether there is a higher version.
 
 ## Tests
-Expected failure: `TestWithNoKeeperASilentHostThatHoldsNothingDelaysNoName` in `internal/keeper/tests/names`.
-
-## Known issue
-With no keeper, give `ls` and `get --name` a `--timeout` of some minutes. Reads by content ID are not delayed.
+`TestWithNoKeeperASilentHostThatHoldsNothingDelaysNoName` in `internal/keeper/tests/names`.

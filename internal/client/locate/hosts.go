@@ -42,6 +42,7 @@ type hostLocator struct {
 	pace   *rate.Limiter
 	turn   chan struct{} // held by the sweep that is calling hosts
 	calls  chan struct{} // a place for each host that is being asked
+	silent sync.Map      // has the address of each host that was waited for in vain, until it answers
 
 	mu       sync.Mutex
 	next     *sweep // that has not begun; nil if no fetch waits for one
@@ -158,7 +159,7 @@ func (l *hostLocator) join(p *pass, last *sweep) *sweep {
 		return s
 	}
 	if l.next == nil {
-		l.next = newSweep(l.core)
+		l.next = newSweep(l.core, &l.silent)
 		go l.runNext()
 	}
 	l.next.wait = max(l.next.wait, l.core.LookupTime(), min(time.Since(p.patience.began)/2, maxSweepTime))
@@ -205,7 +206,7 @@ func (l *hostLocator) follow(ctx context.Context, p *pass, s *sweep, untilEnd bo
 	for doublings := 0; ctx.Err() == nil; {
 		state := s.state()
 		queue := p.admit(ctx, l.locations(p, state.claims))
-		if p.hostsHeard = max(p.hostsHeard, state.answers); !state.ended.IsZero() {
+		if p.hostsHeard = max(p.hostsHeard, state.answers); !state.ended.IsZero() || state.settled && p.HasEnough != nil && p.HasEnough() {
 			return p.tryAll(ctx, queue)
 		}
 		overtime, served := p.takeTurns(ctx, queue, doublings, true)

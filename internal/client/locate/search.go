@@ -34,6 +34,10 @@ type Reader func(context.Context, api.Location) (advanced bool, err error)
 //   - A [pass] tries each location once, and remembers those that failed.
 //   - A [locator] finds the locations for it.
 type Search struct {
+	// HasEnough, unless it is nil, reports whether the reader can do without the hosts that have missed an earlier sweep.
+	// It is for one that wants every location, and would else wait for each silent host in every search.
+	HasEnough func() bool
+
 	finder *Finder
 	core   *core.Core
 	cid    slot.ContentID
@@ -50,7 +54,7 @@ func (f *Finder) NewSearch(cid slot.ContentID, root slot.Hash) *Search {
 // NewGuess is [Finder.NewSearch] for one of many IDs, most of which no file has. While the keepers are down it asks
 // them only in the calls that look-ups share, since dialling each for thousands of IDs takes seconds.
 func (f *Finder) NewGuess(cid slot.ContentID) *Search {
-	return &Search{finder: f, core: f.core, cid: cid, guess: true}
+	return &Search{finder: f, core: f.core, cid: cid, guess: true, HasEnough: func() bool { return true }}
 }
 
 // Run gives locations to read until it returns nil.

@@ -37,6 +37,8 @@ type sweep struct {
 	done chan struct{} // closed at its end
 	wait time.Duration // for each reply; fixed once the sweep has begun
 
+	silent *sync.Map // see [hostLocator]
+
 	mu sync.Mutex
 	sweepState
 	files     []slot.IDPrefix         // rising
@@ -45,8 +47,8 @@ type sweep struct {
 	saved     int                     // how many of those are seeds by now
 }
 
-func newSweep(c *core.Core) *sweep {
-	return &sweep{core: c, done: make(chan struct{}), sweepState: sweepState{claims: newClaims(nil)}, pages: map[api.PageDigest]bool{}}
+func newSweep(c *core.Core, silent *sync.Map) *sweep {
+	return &sweep{core: c, silent: silent, done: make(chan struct{}), sweepState: sweepState{claims: newClaims(nil)}, pages: map[api.PageDigest]bool{}}
 }
 
 // begin fixes the files to ask about.
@@ -65,6 +67,7 @@ type sweepEvent struct {
 	named    []rpc.Peer // by a page
 	released bool       // the call no longer counts towards sweepWidth
 	ended    bool
+	awaited  bool // its host answered the last sweep, or has yet to be asked
 }
 
 // run returns once all hosts have answered or run out of time. It holds a place in calls for each that it is asking.
@@ -74,17 +77,28 @@ func (s *sweep) run(ctx context.Context, calls chan struct{}, allAsked func()) {
 	var queue hostQueue
 	queue.add(s.core.Seeds.Known())
 	events := make(chan sweepEvent)
-	counted, open := 0, 0
-	launch := func(call func(name func([]rpc.Peer))) {
-		counted, open = counted+1, open+1
+	counted, open, awaited := 0, 0, 0
+	launch := func(addr string, call func(name func([]rpc.Peer)) (heard bool)) {
+		_, wasSilent := s.silent.Load(addr)
+		if counted, open = counted+1, open+1; !wasSilent {
+			awaited++
+		}
 		go func() {
-			hold := time.AfterFunc(sweepHold, func() { events <- sweepEvent{released: true} })
-			call(func(hosts []rpc.Peer) { events <- sweepEvent{named: hosts} })
-			events <- sweepEvent{released: hold.Stop(), ended: true}
+			began, hold := time.Now(), time.AfterFunc(sweepHold, func() { events <- sweepEvent{released: true} })
+			if heard := call(func(hosts []rpc.Peer) { events <- sweepEvent{named: hosts} }); heard {
+				s.silent.Delete(addr)
+			} else if time.Since(began) >= s.wait {
+				s.silent.Store(addr, true)
+			}
+			events <- sweepEvent{released: hold.Stop(), ended: true, awaited: !wasSilent}
 		}()
 	}
 	for _, addr := range s.core.Seeds.Given {
-		launch(func(name func([]rpc.Peer)) { name(s.whoIsAt(ctx, addr)) })
+		launch(addr, func(name func([]rpc.Peer)) bool {
+			hosts := s.whoIsAt(ctx, addr)
+			name(hosts)
+			return len(hosts) > 0
+		})
 	}
 	for {
 		more := len(queue.waiting) > 0 && ctx.Err() == nil && time.Since(s.began) < maxSweepTime
@@ -94,14 +108,16 @@ func (s *sweep) run(ctx context.Context, calls chan struct{}, allAsked func()) {
 		} else if !more && counted == 0 {
 			if allAsked(); open == 0 {
 				return
+			} else if awaited == 0 {
+				s.settle()
 			}
 		}
 		select {
 		case place <- struct{}{}:
 			host := queue.take()
-			launch(func(name func([]rpc.Peer)) {
+			launch(host.Addr, func(name func([]rpc.Peer)) bool {
 				defer func() { <-calls }()
-				s.ask(ctx, host, name)
+				return s.ask(ctx, host, name)
 			})
 		case e := <-events:
 			if queue.add(e.named); e.released {
@@ -110,8 +126,17 @@ func (s *sweep) run(ctx context.Context, calls chan struct{}, allAsked func()) {
 			if e.ended {
 				open--
 			}
+			if e.awaited {
+				awaited--
+			}
 		}
 	}
+}
+
+func (s *sweep) settle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.settled = true
 }
 
 func (s *sweep) finish() {
@@ -132,10 +157,10 @@ func (s *sweep) whoIsAt(ctx context.Context, addr string) []rpc.Peer {
 }
 
 // ask puts all of the sweep's questions to one host, and gives name the hosts on its pages.
-func (s *sweep) ask(ctx context.Context, host rpc.Peer, name func([]rpc.Peer)) {
+func (s *sweep) ask(ctx context.Context, host rpc.Peer, name func([]rpc.Peer)) (heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, min(3*s.wait+time.Duration(len(s.files))*hostTimePerFile, maxSweepTime))
 	defer cancel()
-	heard, claimed := false, false
+	claimed := false
 	defer func() {
 		if !claimed {
 			s.core.RPC.HangUp(host) // or thousands of idle connections would take memory at both ends
@@ -145,7 +170,7 @@ func (s *sweep) ask(ctx context.Context, host rpc.Peer, name func([]rpc.Peer)) {
 		for req := (api.LocateRequest{Files: files}); ; {
 			reply, err := s.locate(ctx, host, req)
 			if s.readRevocations(ctx, host, reply.Revoked); err != nil || !s.claims.add(&host, reply.Slots) {
-				return
+				return heard
 			}
 			if claimed = claimed || len(reply.Slots) > 0; !heard {
 				heard = true
@@ -159,6 +184,7 @@ func (s *sweep) ask(ctx context.Context, host rpc.Peer, name func([]rpc.Peer)) {
 			}
 		}
 	}
+	return heard
 }
 
 // locate asks one question, and again while the host is busy.
@@ -239,7 +265,8 @@ func (s *sweep) saveSeeds() {
 type sweepState struct {
 	began, ended time.Time // zero until then
 	claims       *claims
-	answers      int // hosts that have answered
+	answers      int  // hosts that have answered
+	settled      bool // it is waiting only for hosts that missed an earlier sweep too
 }
 
 func (s *sweep) state() sweepState {

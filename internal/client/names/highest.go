@@ -24,8 +24,12 @@ func (n *Name) Highest(ctx context.Context) (*Version, error) {
 	h := history{name: n}
 	found := n.climb(ctx, h.anchors()[0].Number, resumes, numbersAbove, resumesAbove)
 	highest := cmp.Or(found.trusted, found.signed)
-	if highest == 0 || ctx.Err() != nil {
-		return nil, errs.Interrupted(ctx, fmt.Errorf("%w, and no host that answered has a version of %q", api.ErrNoKeeper, n.ID.Label))
+	if ctx.Err() != nil && highest > 0 {
+		return nil, errs.Interrupted(ctx, rpc.Errorf(rpc.Unavailable, "the search for a higher version than %v@%d was still under way", n, highest))
+	} else if ctx.Err() != nil {
+		return nil, errs.Interrupted(ctx, rpc.Errorf(rpc.Unavailable, "the search for a version of %q was still under way", n.ID.Label))
+	} else if highest == 0 {
+		return nil, fmt.Errorf("%w, and no host that answered has a version of %q", api.ErrNoKeeper, n.ID.Label)
 	}
 	s, err := h.read(ctx, pin{number: highest})
 	if errors.Is(err, ErrVersionInDoubt) { // Its write may have been under way when the keepers failed.
@@ -98,7 +102,7 @@ func resumesAbove(found uint64) (numbers []uint64) {
 func (n *Name) longResumes(ctx context.Context) (found []slot.VersionStatement) {
 	ns := n.names
 	// No location ends the search, so it always fails.
-	_ = ns.finder.NewSearch(n.ID.LongResumesID(), slot.Hash{}).Run(core.WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
+	_ = ns.finder.NewGuess(n.ID.LongResumesID()).Run(core.WithoutRetries(ctx), func(ctx context.Context, loc api.Location) (bool, error) {
 		v, err := ns.core.Gatherer.Statement(ctx, loc, ns.core.Trust().Network())
 		if err != nil {
 			return false, err

@@ -51,6 +51,11 @@ var errLookFurther = errors.New("there may be other versions with this number")
 
 // candidatesAt reads the statements of all the versions that have a number.
 func (h history) candidatesAt(ctx context.Context, number uint64) candidates {
+	return h.search(ctx, number, true)
+}
+
+// search is [history.candidatesAt]. It waits again for hosts that were silent only while it has found none, and one is needed.
+func (h history) search(ctx context.Context, number uint64, isNeeded bool) candidates {
 	ns, id := h.name.names, h.name.ID.Version(number).ID()
 	r := candidates{signed: map[slot.Hash]foundVersion{}, unread: map[slot.Hash]bool{}}
 	read := func(ctx context.Context, loc api.Location) (_ bool, err error) {
@@ -77,7 +82,9 @@ func (h history) candidatesAt(ctx context.Context, number uint64) candidates {
 		}
 	}
 	if len(r.signed) == 0 || len(r.unread) > 0 {
-		r.err = ns.finder.NewSearch(id, slot.Hash{}).Run(core.WithoutRetries(ctx), read)
+		s := ns.finder.NewSearch(id, slot.Hash{})
+		s.HasEnough = func() bool { return !isNeeded || len(r.signed) > 0 }
+		r.err = s.Run(core.WithoutRetries(ctx), read)
 	}
 	return r
 }
@@ -120,7 +127,7 @@ func (h history) parentOfNext(ctx context.Context, number uint64) (_ slot.Versio
 	if h.isAboveHead(number) {
 		return slot.VersionRef{}, false
 	}
-	next, parents := h.unrevoked(h.candidatesAt(ctx, number+1)), map[slot.Hash]slot.VersionRef{}
+	next, parents := h.unrevoked(h.search(ctx, number+1, false)), map[slot.Hash]slot.VersionRef{}
 	for root, v := range next.signed {
 		if v.Parent.Number == number {
 			parents[root] = v.Parent
