@@ -174,15 +174,15 @@ func TestACutListNamesNoFileWrongly(t *testing.T) {
 }
 
 func TestAListFileTakesLinesOnlyWhereTheyWillBeFound(t *testing.T) {
-	dir := tree{"cut": "bafk", "ids": "one\n"}.write(t)
+	dir := tree{"cut": "no list", "ids": "one\n"}.write(t)
 	if _, err := OpenListFile(filepath.Join(dir, "cut")); client.CodeOf(err) != client.Usage {
-		t.Errorf("a list whose last line is cut gave %v", err)
+		t.Errorf("a file that does not end as a list does gave %v", err)
 	}
 	list, err := OpenListFile(filepath.Join(dir, "ids"))
 	check(t, err)
 	defer list.Close()
 	check(t, errors.Join(list.Append("two"), list.Sync()))
-	wantTree(t, dir, tree{"cut": "bafk", "ids": "one\ntwo\n"})
+	wantTree(t, dir, tree{"cut": "no list", "ids": "one\ntwo\n"})
 	if os.Remove(filepath.Join(dir, "ids")) == nil && list.Sync() == nil { // Windows does not let an open file go.
 		t.Error("a list that had been deleted was synced")
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -33,6 +34,16 @@ var (
 	escaper   = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
 	unescaper = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r", `\x20`, " ", `\x22`, `"`, `\x09`, "\t")
 )
+
+// cutMark ends a line that had no line break, before another is added. The line is not erased, since it may be whole, and a file's
+// only record. It stays bad until a later one begins as it does. No path has a bare carriage return.
+const cutMark = "\r(cut short)"
+
+// unmarked returns an unfinished line without a mark that was itself cut short, or the zeros that a power cut can leave.
+func unmarked(text string) string {
+	text, _, _ = strings.Cut(text, "\r")
+	return strings.TrimRight(text, "\x00")
+}
 
 // IDColumn returns a content ID as text, or as many characters that say that a file has none.
 func IDColumn(cid client.ContentID) string {
@@ -147,6 +158,7 @@ func ReadList(r io.Reader) (list List, err error) {
 	lines := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxLine)
 	failed := unstored{map[string]string{}, map[string]string{}}
 	var run numberedRun
+	cut := map[int]string{} // how each bad line with a mark begins
 	for n := 1; err == nil; n++ {
 		var line []byte
 		if line, err = lines.ReadSlice('\n'); err == bufio.ErrBufferFull {
@@ -159,10 +171,14 @@ func ReadList(r io.Reader) (list List, err error) {
 			return List{}, rpc.Errorf(rpc.Usage, "read line %d of the list: %v", n, err)
 		}
 		text, whole := strings.CutSuffix(string(line), "\n")
+		text, isMarked := strings.CutSuffix(strings.TrimSuffix(text, "\r"), cutMark)
+		if isMarked {
+			text, whole = unmarked(text), false
+		}
 		if strings.TrimSpace(text) == "" {
 			continue
 		}
-		text = strings.TrimLeft(strings.TrimSuffix(text, "\r"), " \t")
+		text = strings.TrimLeft(text, " \t")
 		item, bad := parseLine(text)
 		if bad == nil && !whole && text[0] != '{' { // A line of JSON shows its own end.
 			bad = errCut
@@ -173,12 +189,21 @@ func ReadList(r io.Reader) (list List, err error) {
 		switch {
 		case bad == nil:
 			list.Items = append(list.Items, item)
+			for number, start := range cut {
+				if strings.HasPrefix(text, start) {
+					list.Bad = slices.DeleteFunc(list.Bad, func(b BadLine) bool { return b.Number == number })
+					delete(cut, number)
+				}
+			}
 			if failed.store(item); text[0] != '{' && endsInBlank(text) {
 				list.EndInBlanks = append(list.EndInBlanks, n)
 			}
 		case errors.Is(bad, errUnstored):
 			failed.fail(item)
 		default:
+			if isMarked {
+				cut[n], _, _ = strings.Cut(text, `,"size":`) // What follows may differ from run to run.
+			}
 			list.Bad = append(list.Bad, BadLine{n, rpc.Errorf(rpc.Usage, "%v", bad)})
 		}
 	}
@@ -195,7 +220,7 @@ const BlankAdvice = `if an editor has added that, remove it; if the file's name 
 var (
 	errUnstored = errors.New("the file was not stored")
 	errNotALine = errors.New("it is not a content ID and a path, as `holdfast put` prints them; if a long line has been wrapped, join it again")
-	errCut      = errors.New("it has no line break, so its path may be cut short: check it, and end the line")
+	errCut      = errors.New("it has no line break of its own, so its path may be cut short: check it, and end the line there")
 	errJoined   = errors.New("it was cut short, and the next line follows without a break: part them, and check the first one's path")
 )
 

@@ -1,12 +1,15 @@
 package bulk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -18,11 +21,11 @@ type ListFile struct {
 
 	path string
 	file *os.File
-	err  error // the first failure; see Append
+	lead string // ends the last line, if that is unfinished
+	err  error  // the first failure; see Append
 }
 
-// OpenListFile opens the list at path, or makes it. It refuses one whose last
-// line is unfinished, since the next line would be joined to it.
+// OpenListFile opens the list at path, or makes it.
 func OpenListFile(path string) (*ListFile, error) { return openListFile(path, os.O_CREATE) }
 
 // TryListFile is [OpenListFile] for a dry run. It returns nil for a list that has yet to be made.
@@ -55,15 +58,17 @@ func (l *ListFile) prepare() (err error) {
 		return rpc.Errorf(rpc.Usage, "the list %s must be an ordinary file", l.path)
 	}
 	if size := l.Info.Size(); size > 0 {
-		var first, last [1]byte
+		first, end := [1]byte{}, make([]byte, min(size, maxLine))
 		if _, err := l.file.ReadAt(first[:], 0); err != nil {
 			return err
 		} else if first[0] >= 0xfe { // of a byte-order mark
 			return rpc.Errorf(rpc.Usage, "%s is in UTF-16, so lines in UTF-8 cannot be added: save it as UTF-8, and run this again", l.path)
-		} else if _, err := l.file.ReadAt(last[:], size-1); err != nil {
+		} else if _, err := l.file.ReadAt(end, size-int64(len(end))); err != nil {
 			return err
-		} else if last[0] != '\n' {
-			return rpc.Errorf(rpc.Usage, "the last line of %s has no line break, so it may be cut short: finish or delete it, and run this again", l.path)
+		} else if last := string(end[bytes.LastIndexByte(end, '\n')+1:]); !mayBeCutLine(last) {
+			return rpc.Errorf(rpc.Usage, "%s does not end as a list does, so nothing is added to it: give --list another file, or mend its last line", l.path)
+		} else if last != "" {
+			l.lead = cutMark + "\n"
 		}
 	}
 	target, err := filepath.EvalSymlinks(l.path)
@@ -71,6 +76,12 @@ func (l *ListFile) prepare() (err error) {
 		return err
 	}
 	return syncFolder(filepath.Dir(target))
+}
+
+// mayBeCutLine reports whether some text could be the start of a line of a list.
+func mayBeCutLine(text string) bool {
+	text = strings.TrimPrefix(unmarked(strings.TrimLeft(text, " \t")), `\`)
+	return slices.ContainsFunc([]string{"bafkr4", `{"path":"`}, func(start string) bool { return strings.HasPrefix(text, start) || strings.HasPrefix(start, text) })
 }
 
 // Read returns what the list said when it was opened.
@@ -94,16 +105,17 @@ func (l *ListFile) readFrom(offset int64) (List, error) {
 // have left half a line that could not be erased, and a failed sync may have lost earlier ones.
 func (l *ListFile) Append(line string) error {
 	return l.attempt(func() error {
-		n, err := l.file.WriteString(line + "\n")
-		if err != nil && n > 0 {
+		n, err := l.file.WriteString(l.lead + line + "\n")
+		if n -= len(l.lead); err != nil && n > 0 {
 			l.erase(line[:n])
 		}
+		l.lead = ""
 		return err
 	})
 }
 
 // erase turns the start of a line, which has just been written, into a blank line. It does not
-// truncate, since another program may have appended meanwhile. If it fails, [OpenListFile] refuses the list.
+// truncate, since another program may have appended meanwhile. If it fails, the next run adds a [cutMark].
 func (l *ListFile) erase(start string) {
 	end, err := l.file.Seek(0, io.SeekCurrent)
 	if err != nil {

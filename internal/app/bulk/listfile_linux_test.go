@@ -4,8 +4,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // B2282
@@ -42,10 +40,24 @@ func TestAListTakesMoreLinesAfterAWriteThatWasCutShort(t *testing.T) {
 
 // A power cut leaves such a line, and so does a full disk that copies on write.
 func TestAListTakesMoreLinesAfterHalfALineThatWasNotErased(t *testing.T) {
-	line := Result{Path: "a", CID: cidOf("a")}.Line() + "\n"
-	list, err := OpenListFile(filepath.Join(tree{"list": line + line[:20]}.write(t), "list"))
-	if err == nil {
-		list.Close()
+	result := Result{Path: "dir/b", CID: cidOf("b")}
+	asJSON, err := result.MarshalJSON()
+	check(t, err)
+	other := Result{Path: "a", CID: cidOf("a")}.Line()
+	for _, line := range []string{result.Line(), string(asJSON)} {
+		for _, half := range []string{line[:20], line[:len(line)-1], line[:20] + "\x00\x00", line[:20] + cutMark[:4]} {
+			path := filepath.Join(tree{"list": other + "\n" + half}.write(t), "list")
+			add := func(line string, items, bad int) {
+				list, err := OpenListFile(path)
+				check(t, err)
+				defer list.Close()
+				check(t, list.Append(line))
+				if read, err := list.readFrom(0); err != nil || len(read.Items) != items || len(read.Bad) != bad {
+					t.Errorf("%q and then %q gave %d files, and the bad lines %v: %v", half, line, len(read.Items), read.Bad, err)
+				}
+			}
+			add(other, 2, 1)
+			add(line, 3, 0)
+		}
 	}
-	knownbug.Shows(t, "B2282", err)
 }
