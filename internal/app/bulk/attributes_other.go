@@ -4,6 +4,6 @@ package bulk
 
 import "errors"
 
-func folderAttribute(_, _ string) []byte { return nil }
+func attribute(_, _ string, _ int) []byte { return nil }
 
-func setFolderAttribute(_, _ string, _ []byte) error { return errors.ErrUnsupported }
+func setAttribute(_, _ string, _ []byte) error { return errors.ErrUnsupported }

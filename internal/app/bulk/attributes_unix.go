@@ -4,22 +4,19 @@ package bulk
 
 import "golang.org/x/sys/unix"
 
-// folderAttribute returns nothing if the folder lacks the attribute, or its disk has none.
-func folderAttribute(dir, name string) []byte {
-	value := make([]byte, maxAttribute)
-	n, err := unix.Getxattr(dir, name, value)
+// attribute returns nothing if a file lacks the attribute, or its disk has none, or it has over limit bytes.
+func attribute(path, name string, limit int) []byte {
+	value := make([]byte, limit)
+	n, err := unix.Getxattr(path, name, value)
 	if err != nil {
 		return nil
 	}
 	return value[:n]
 }
 
-// maxAttribute is the most that Linux allows on any disk.
-const maxAttribute = 64 << 10
-
-func setFolderAttribute(dir, name string, value []byte) error {
+func setAttribute(path, name string, value []byte) error {
 	if len(value) > maxAttribute {
 		return unix.E2BIG
 	}
-	return unix.Setxattr(dir, name, value, 0)
+	return unix.Setxattr(path, name, value, 0)
 }

@@ -36,9 +36,9 @@ type leftOvers struct {
 
 	// unknown is what the written folders have, and neither this version nor a recorded one. A folder's path ends in a slash.
 	unknown    []string
-	unrecorded bool // no restore of the name has looked at some of that
-	overlaps   bool // the folder has some of this version's paths
-	compared   map[fileVersion]bool
+	unrecorded bool            // no restore of the name has looked at some of that
+	overlaps   bool            // the folder has some of this version's paths
+	found      map[string]bool // in other versions
 }
 
 // checkNoneLeftOver reads an earlier version only for a file that this version lacks.
@@ -99,10 +99,12 @@ func (l *leftOvers) walk(ctx context.Context, folder string, isWritten, isRecord
 		if isWritten && !entry.Type().IsRegular() && l.writesInto(ctx, name+"/") {
 			err = l.walk(ctx, name+"/", true, isRecorded, earlier)
 		} else if entry.IsDir() {
-			if name += "/"; len(earlier) > 0 && (inScope || strings.HasPrefix(l.scope, name)) {
+			name += "/"
+			walks := len(earlier) > 0 && (inScope || strings.HasPrefix(l.scope, name))
+			if walks {
 				err = l.walk(ctx, name, false, isRecorded, earlier)
 			}
-			unknown = isWritten && inScope && hasFile(within(l.Into, name))
+			unknown = isWritten && inScope && l.checkMarks(name, !walks)
 		} else if inScope && !strings.HasPrefix(entry.Name(), recordFile) {
 			unknown, err = l.check(ctx, name, earlier)
 		}
@@ -133,6 +135,9 @@ func (l *leftOvers) check(ctx context.Context, name string, earlier []earlierRes
 	} else if client.CodeOf(err) != client.NotFound {
 		l.overlaps = true
 		return false, err
+	} else if l.isMarked(name) {
+		l.note(name)
+		return false, nil
 	}
 	for _, r := range earlier {
 		if had, err := l.had(ctx, r, r.above+name[len(r.below):]); err != nil {

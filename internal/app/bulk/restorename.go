@@ -215,6 +215,9 @@ func (n *NameRestore) restore(ctx context.Context, items []Item, followed bool) 
 	report, from := n.Report, len(n.restored)
 	defer func() { n.Report = report }()
 	n.Report = func(r Result) {
+		if r.Err == nil {
+			n.mark(r.Path)
+		}
 		if followed && n.Replace && r.Err == nil {
 			n.restored = append(n.restored, restoredFile{path: r.Path})
 		}

@@ -22,6 +22,8 @@ import (
 const (
 	// The record is an attribute of the folder, so that the folder has only the version's files. Where it cannot be, it is a file.
 	recordAttribute, recordFile = "user.holdfast.restored", ".holdfast-restored"
+	// maxAttribute is the most bytes that Linux allows on any disk.
+	maxAttribute = 64 << 10
 )
 
 // restoredFrom says that a folder may have the files of a version whose keys begin with Prefix, each without the folders in Stripped.
@@ -60,7 +62,7 @@ func recordFileIn(dir string) string {
 }
 
 func readRecord(dir string) (record []restoredFrom, err error) {
-	text := folderAttribute(dir, recordAttribute)
+	text := attribute(dir, recordAttribute, maxAttribute)
 	if name := recordFileIn(dir); name != "" {
 		text, err = os.ReadFile(within(dir, name))
 	}
@@ -80,7 +82,7 @@ func writeRecord(dir string, record []restoredFrom) error {
 	name := recordFileIn(dir)
 	if err != nil {
 		return err
-	} else if name == "" && setFolderAttribute(dir, recordAttribute, text) == nil {
+	} else if name == "" && setAttribute(dir, recordAttribute, text) == nil {
 		return syncFolder(dir)
 	} else if err := disk.WriteFile(disk.Existing(dir), cmp.Or(name, recordFile), text); !errors.Is(err, fs.ErrPermission) {
 		return err

@@ -1,7 +1,10 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"slices"
@@ -12,8 +15,32 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// A folder that was moved, copied or filled by an earlier release has no record of its files. One of them is left over all the same
-// if another version of the name has just those bytes at that path.
+// A file that has been moved has left its folder's record behind, so each restored file also has a mark of its own. One that was copied, or
+// restored by an earlier release, has neither. It is left over all the same if another version of the name has its path.
+
+// markAttribute has a hash of the name and each end of the file's key, since a later restore may strip any number of folders.
+const markAttribute = "user.holdfast.key"
+
+func (n *NameRestore) markOf(path string) []byte {
+	return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(n.restoring("").name()+"/"+path)))
+}
+
+// mark does its best: a disk may have no attributes, and a file may be another user's.
+func (n *NameRestore) mark(path string) {
+	var marks []byte
+	for end, more := n.stripped+path, true; more; _, end, more = strings.Cut(end, "/") {
+		marks = append(marks, n.markOf(end)...)
+	}
+	if file := within(n.Into, path); !bytes.Equal(attribute(file, markAttribute, len(marks)), marks) {
+		_ = setAttribute(file, markAttribute, marks)
+	}
+}
+
+// isMarked reports whether a restore of the name wrote a file under a key that ends in its present path.
+func (n *NameRestore) isMarked(path string) bool {
+	marks := attribute(within(n.Into, path), markAttribute, 2*client.MaxKey+4)
+	return len(marks) > 0 && bytes.Contains(marks, n.markOf(path))
+}
 
 const (
 	// maxSearched versions are read for a folder that has no record and some of this version's paths, which is how an earlier restore
@@ -26,13 +53,8 @@ const (
 
 // searchOtherVersions counts those of [leftOvers.unknown] that are left over.
 func (l *leftOvers) searchOtherVersions(ctx context.Context) error {
-	root, err := os.OpenRoot(l.Into)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
 	slices.Sort(l.unknown)
-	l.compared = map[fileVersion]bool{}
+	l.found = map[string]bool{}
 	name, err := l.Client.OpenName(l.restoring("").name())
 	if err != nil {
 		return err
@@ -44,19 +66,19 @@ func (l *leftOvers) searchOtherVersions(ctx context.Context) error {
 		brief, cancel := briefly(ctx, fewSearchedTime)
 		defer cancel()
 		limit := fewSearched
-		_ = l.searchFrom(brief, root, l.Version, limit)
+		_ = l.searchFrom(brief, l.Version, limit)
 		if needsAll {
 			limit = maxSearched
 			latest, err = name.Highest(brief)
 		}
 		if err == nil && (needsAll || latest.Version() != l.Version.Version()) {
-			_ = l.searchFrom(brief, root, latest, limit)
+			_ = l.searchFrom(brief, latest, limit)
 		}
 		return ctx.Err()
 	} else if latest.Version() < l.Version.Version() {
 		latest = l.Version
 	}
-	err = l.searchFrom(ctx, root, latest, maxSearched)
+	err = l.searchFrom(ctx, latest, maxSearched)
 	if err == nil || ctx.Err() == context.Canceled {
 		return ctx.Err()
 	}
@@ -78,12 +100,12 @@ func briefly(ctx context.Context, limit time.Duration) (context.Context, context
 var errTooManyVersions = rpc.Errorf(rpc.Failed, "the name has too many to search")
 
 // searchFrom searches a version and those before it.
-func (l *leftOvers) searchFrom(ctx context.Context, root *os.Root, from *client.Snapshot, limit int) error {
+func (l *leftOvers) searchFrom(ctx context.Context, from *client.Snapshot, limit int) error {
 	for version, err := range from.History(ctx) {
 		if limit--; err == nil && limit < 0 {
 			err = errTooManyVersions
 		} else if err == nil && version.String() != l.Version.String() {
-			err = l.search(ctx, root, version)
+			err = l.search(ctx, version)
 		}
 		if err != nil {
 			return err
@@ -93,7 +115,7 @@ func (l *leftOvers) searchFrom(ctx context.Context, root *os.Root, from *client.
 }
 
 // search goes through a version's keys and the unknown paths side by side, and skips ahead in each.
-func (l *leftOvers) search(ctx context.Context, root *os.Root, version *client.Snapshot) error {
+func (l *leftOvers) search(ctx context.Context, version *client.Snapshot) error {
 	covers := func(path, name string) bool {
 		return name == path || strings.HasSuffix(path, "/") && strings.HasPrefix(name, path)
 	}
@@ -105,7 +127,8 @@ func (l *leftOvers) search(ctx context.Context, root *os.Root, version *client.S
 			} else if name := object.Key[len(l.stripped):]; !covers(rest[0], name) {
 				next = name
 				break
-			} else if file := (fileVersion{name, object.Content.Sum()}); !l.compared[file] && l.isCopy(ctx, root, file, object.Content) {
+			} else if info, err := os.Lstat(within(l.Into, name)); err == nil && info.Mode().IsRegular() && isPlainPath(name) && !l.found[name] {
+				l.found[name] = true
 				l.note(name)
 			}
 		}
@@ -116,28 +139,17 @@ func (l *leftOvers) search(ctx context.Context, root *os.Root, version *client.S
 	return ctx.Err()
 }
 
-type fileVersion struct {
-	name string
-	sum  client.ContentID
-}
-
-// isCopy does not ask whether the content can still be read, so the file may be its last copy.
-func (l *leftOvers) isCopy(ctx context.Context, root *os.Root, file fileVersion, content client.Content) bool {
-	if info, err := root.Lstat(file.name); err != nil || info.Size() != content.Size() || !info.Mode().IsRegular() {
-		return false
-	}
-	l.compared[file] = true
-	_, same := has(ctx, root, file.name, Item{CID: file.sum, named: &namedFile{Content: content}})
-	return same
-}
-
-// hasFile reports whether a file can be seen anywhere in a folder. None can in lost+found.
-func hasFile(folder string) (found bool) {
-	_ = fs.WalkDir(os.DirFS(folder), ".", func(_ string, entry fs.DirEntry, err error) error {
-		if found = err == nil && entry.Type().IsRegular(); found {
+// checkMarks counts the marked files in a folder that this version lacks. It reports whether it saw any file: none can be in lost+found.
+func (l *leftOvers) checkMarks(folder string, counts bool) (hasFile bool) {
+	_ = fs.WalkDir(os.DirFS(within(l.Into, folder)), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return nil
+		} else if hasFile = true; !counts {
 			return fs.SkipAll
+		} else if l.isMarked(folder + name) {
+			l.note(folder + name)
 		}
 		return nil
 	})
-	return found
+	return hasFile
 }
