@@ -21,5 +21,5 @@ func (c *Client) Usage(ctx context.Context) (QuotaUsage, error) {
 		return QuotaUsage{}, rpc.Errorf(Denied, "this config has no operator's key, and so no quota")
 	}
 	usage, err := c.parts().Names.Usage(ctx)
-	return QuotaUsage(usage), err
+	return QuotaUsage{usage.Bytes, usage.Quota, usage.Today, usage.Allowance}, err
 }

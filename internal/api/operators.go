@@ -31,7 +31,11 @@ type OwnUsage struct {
 	// Today is what it has stored with a term in its present day, and Allowance the most that it may, or zero for no limit.
 	Today     int64 `cbor:"75,keyasint,omitempty"`
 	Allowance int64 `cbor:"76,keyasint,omitempty"`
+	Removals  int64 `cbor:"77,keyasint,omitempty"` // how much of [RemovalQuota] it has used
 }
+
+// RemovalQuota is what an operator's removals may take beyond its quota: about 650 small versions under the default code, or four of the largest.
+const RemovalQuota = 16 << 20
 
 // Quota is the most bytes that an operator may store, or zero for no limit.
 type Quota struct {

@@ -3,7 +3,7 @@ package bulk
 import (
 	"context"
 
-	"github.com/ferrowood/holdfast/client"
+	clientnames "github.com/ferrowood/holdfast/internal/client/names"
 )
 
 // Action is what a store would do with a path.
@@ -17,11 +17,10 @@ const (
 	WouldDelete Action = "delete" // from the disk
 )
 
-// DryRun has a [Store] decide all that it would, by the same code, and stop short of each upload, version and deletion.
-// [Store.Report] is then told only of failures. It reads no pipe, and does not ask whether the swarm or the quota has room.
+// DryRun has a [Store] decide all that it would, by the same code, and stop short of each offer and deletion: see [clientnames.Rehearse].
+// [Store.Report] is then told only of failures. It reads no pipe, and does not ask whether the hosts have room.
 type DryRun struct {
-	Client *client.Client
-	Tell   func(_ Action, path string, size int64) // is called once at a time
+	Tell func(_ Action, path string, size int64) // is called once at a time
 }
 
 // tell stands for the report of a file that would not fail.
@@ -38,19 +37,21 @@ func actionOn(r Result) Action {
 	return WouldStore
 }
 
-// search stands for the upload of a file, which would begin so.
-func (s *Store) search(ctx context.Context, u upload) error {
-	if ctx.Err() != nil || u.isStream() {
-		return s.whyNotWalk(ctx)
+// rehearsing returns the context of a run.
+func (s *Store) rehearsing(ctx context.Context) context.Context {
+	if s.DryRun == nil {
+		return ctx
 	}
-	f, err := s.open(u)
-	if err != nil {
-		return err
+	return clientnames.Rehearse(ctx)
+}
+
+// search stands for the upload of a pipe, which could not be read again.
+func (s *Store) search(ctx context.Context, _ upload) error { return s.whyNotWalk(ctx) }
+
+// uploading returns the job that uploads a file for a name. In a dry run only its context holds that back, unless it is a pipe.
+func (s *Store) uploading(u upload) *Store {
+	if s.DryRun == nil || u.isStream() {
+		return s
 	}
-	defer f.Close()
-	search := s.DryRun.Client.NewSecretSearch(s.fileNameOf(u))
-	if err = search.WriteFrom(f, u.size()); err == nil {
-		err = search.End()
-	}
-	return client.Refusal(err)
+	return &Store{Term: s.Term, Remove: s.Remove, Except: s.Except}
 }

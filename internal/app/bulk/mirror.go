@@ -32,6 +32,7 @@ func (s *Store) Mirror(ctx context.Context, c *client.Client, name *client.Name,
 			removed, err = nil, fmt.Errorf("the name is left as it was: %w", err)
 		}
 	}()
+	ctx = s.rehearsing(ctx)
 	p, base, err := s.beginPublishing(ctx, c, name, folder)
 	if err != nil {
 		return nil, 0, err
@@ -56,19 +57,18 @@ func (s *Store) Mirror(ctx context.Context, c *client.Client, name *client.Name,
 		return nil, 0, errNothingToMirror(paths[0])
 	} else if err := m.checkUnchanged(ctx, sources); err != nil {
 		return nil, 0, err
-	} else if s.DryRun != nil {
-		m.reportStaged()
-		for _, key := range removed {
-			s.tell(WouldRemove, key, 0)
-		}
-		return nil, 0, nil
 	}
 	if version = base.Version(); m.changed || len(removed) > 0 || !p.isStillAt(ctx, base) {
 		if version, err = commitWithout(ctx, t, removed); err != nil {
 			return nil, 0, err
 		}
 	}
-	m.reportStaged()
+	if m.reportStaged(); s.DryRun != nil {
+		for _, key := range removed {
+			s.tell(WouldRemove, key, 0)
+		}
+		return nil, 0, nil
+	}
 	return removed, version, nil
 }
 
@@ -123,7 +123,7 @@ func (m *mirror) stage(ctx context.Context, step []*entry) error {
 	}
 	var changes []client.Change
 	for f := range p.uploaded {
-		if !f.listed && m.DryRun == nil {
+		if !f.listed {
 			changes = append(changes, f.change())
 		}
 		if f.mayChangeUnseen {

@@ -83,6 +83,7 @@ func (f *uploaded) fail(err error) { f.result = Result{Path: f.result.Path, Err:
 // Publish is [Store.Run] into a folder of a name. A file is reported, and removed, only once a version that names it is acknowledged.
 // Standard input takes the folder's own path. It returns the latest such version, or zero. Its error is about the name alone.
 func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name, folder string, paths []string) (version uint64, _ error) {
+	ctx = s.rehearsing(ctx)
 	p, _, err := s.beginPublishing(ctx, c, name, folder)
 	if p == nil || errors.Is(err, client.ErrCatalogLost) {
 		return 0, err
@@ -92,7 +93,7 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 	before := p.before
 	go func() {
 		defer close(p.uploaded)
-		s.Run(ctx, paths)
+		s.run(ctx, paths)
 	}()
 	for room := int64(firstVersionBytes); ; {
 		files, bytes := p.gather(room)
@@ -101,25 +102,23 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		}
 		began := time.Now()
 		p.check(ctx, files)
-		if s.DryRun == nil {
-			p.apply(ctx, files)
-		}
+		p.apply(ctx, files)
 		room = nextRoom(ctx, room, bytes, time.Since(began))
 		each(files, withinDescriptors(widest), func(f *uploaded) {
 			p.unnamed.Add(-f.rowQuota())
 			s.finish(ctx, f.upload, f.result, f.object.Content.Sum(), f.object.Content.Pieces()...)
 		})
 	}
-	if s.DryRun != nil {
-		return 0, nil
-	} else if before == nil && s.Progress.Files.Load() == 0 { // An empty folder makes an empty name.
+	if before == nil && s.Progress.Files.Load() == 0 { // An empty folder makes an empty name.
 		return name.Apply(ctx)
 	}
 	// The last run may have been cut off just after its commit. The number that this one reports must need no keeper.
 	if before != nil && p.version == before.Version() && p.failure.Load() == nil && ctx.Err() == nil && !before.HasCommitNote(ctx) {
 		return name.Apply(ctx)
 	}
-	if p.confirmed != nil && p.confirm() == nil {
+	if s.DryRun != nil {
+		return 0, nil
+	} else if p.confirmed != nil && p.confirm() == nil {
 		return max(p.version, p.confirmed.Version()), nil
 	}
 	return p.version, nil
@@ -131,8 +130,12 @@ func (s *Store) beginPublishing(ctx context.Context, c *client.Client, name *cli
 		return nil, nil, err
 	}
 	p = &publisher{proofs: proofs{client: c}, name: name, folder: folder, uploaded: make(chan *uploaded)}
+	confirm := name.Confirm
+	if s.DryRun != nil {
+		confirm = name.Base // which fences off no write
+	}
 	p.confirm = once(func() (err error) {
-		p.confirmed, err = name.Confirm(ctx)
+		p.confirmed, err = confirm(ctx)
 		return err
 	})
 	base, err = UntilDeadline(ctx, func() (*client.Snapshot, error) { return name.Base(ctx) })
@@ -184,17 +187,17 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 			return errNotUrgent
 		}
 	}
+	f.mount = renewNote(old.Meta[mountNote], f.mount)
 	f.read, f.mayChangeUnseen = time.Now(), s.mirrors && s.DryRun == nil && f.size() > 0 && !showsWrites(f.path)
 	opts := append(s.optionsFor(f.upload), client.WithSpareQuota(versionQuota+p.unnamed.Load()))
-	content, isOld, err := p.contentOf(ctx, s, f.upload, old.Content, opts)
+	content, isOld, err := p.contentOf(ctx, s.uploading(f.upload), f.upload, old.Content, opts)
 	if err != nil {
 		return err
 	}
 	f.object = client.Object{Key: f.result.Path, Content: content}
 	f.tellStored(content)
-	if s.DryRun != nil {
-		f.result.Size, f.result.Had = f.size(), isOld && old.Key != ""
-	} else if old.Key != "" {
+	if old.Key != "" {
+		f.result.Had = isOld && s.DryRun != nil
 		if f.old = old.Content; isOld {
 			// Before a file is removed, this client must itself have had a version with it acknowledged.
 			f.object, f.listed = old, !s.Remove && (f.mount == "" || f.mount == old.Meta[mountNote]) && p.isConfirmed(ctx, old)

@@ -86,7 +86,9 @@ type upload struct {
 }
 
 // Run stores everything at paths. What ctx cuts short is reported as failed.
-func (s *Store) Run(ctx context.Context, paths []string) {
+func (s *Store) Run(ctx context.Context, paths []string) { s.run(s.rehearsing(ctx), paths) }
+
+func (s *Store) run(ctx context.Context, paths []string) {
 	files := s.find(ctx, paths)
 	if s.publisher == nil {
 		s.unreported = unreportedOf(files)
@@ -208,8 +210,7 @@ const separator = string(filepath.Separator)
 // put stores a file, and notes in u how it was when it was opened.
 func (s *Store) put(ctx context.Context, u *upload, r *Result) (err error) {
 	opts := append(s.optionsFor(*u), client.WithRoot(&r.Root), client.WithEnds(&r.Ends))
-	if r.Term = s.Term; s.DryRun != nil {
-		r.Size = u.size()
+	if r.Term = s.Term; s.DryRun != nil && u.isStream() {
 		return s.search(ctx, *u)
 	} else if u.isStream() {
 		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)

@@ -115,7 +115,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 				}
 			}
 			if o.dryRun {
-				job.DryRun = dryRun(cmd, c)
+				job.DryRun = dryRun(cmd)
 			}
 			if cmd.Flags().Changed("name") {
 				return putName(ctx, cmd, c, job, paths, *name, o)
@@ -144,8 +144,8 @@ type putOptions struct {
 }
 
 // dryRun prints lines that cannot pass for those of a list.
-func dryRun(cmd *cobra.Command, c *client.Client) *bulk.DryRun {
-	return &bulk.DryRun{Client: c, Tell: func(action bulk.Action, path string, size int64) {
+func dryRun(cmd *cobra.Command) *bulk.DryRun {
+	return &bulk.DryRun{Tell: func(action bulk.Action, path string, size int64) {
 		_ = printResult(cmd, struct { // Nothing hangs on it.
 			Path    string      `json:"path"`
 			RawPath []byte      `json:"raw_path,omitempty"`

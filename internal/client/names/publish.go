@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -47,7 +48,9 @@ func (n *Name) publish(ctx context.Context, d draft) (none commitOutcome, _ erro
 		return commitOutcome{v.Tried, v.Contended}, err
 	}
 	ns.cache.versions.add(Stored{CID: v.Statement.ID(), Root: v.Ref.Root}, encoded, cap(encoded))
-	if s, err := ns.versionAt(ctx, n.ID, v.Ref); err == nil {
+	if s, err := ns.versionAt(ctx, n.ID, v.Ref); err == nil && rehearsalOf(ctx) != nil {
+		rehearsalOf(ctx).latest = s
+	} else if err == nil {
 		n.remember(*s, 0)
 	}
 	return commitOutcome{v.Tried, v.Contended}, nil
@@ -57,7 +60,7 @@ func (n *Name) publish(ctx context.Context, d draft) (none commitOutcome, _ erro
 func (ns *Names) settle(ctx context.Context, d draft) (record listing.Record, err error) {
 	var nodes [][]byte
 	if record = d.base.Record.With(d.rows); d.hasNodes() {
-		record, nodes, err = record.Settle(ns.Nodes(ctx), listing.DefaultShape)
+		record, nodes, err = record.Settle(ns.Nodes(ctx), listing.DefaultShape, slices.Concat(d.rows, d.inline)...)
 	}
 	if gap, ok := errors.AsType[*listing.Gap](err); ok && ctx.Err() == nil {
 		return record, &GapError{d.base, gap}
@@ -75,7 +78,10 @@ func (ns *Names) storeNodes(ctx context.Context, nodes [][]byte, t *turn) error 
 		if err != nil {
 			return err
 		}
-		ns.cache.nodes.add(merkle.Sum(b), node, nodeInMemory*len(b))
+		cid := merkle.Sum(b)
+		if ns.cache.nodes.add(cid, node, nodeInMemory*len(b)); rehearsalOf(ctx) != nil {
+			rehearsalOf(ctx).nodes.Store(cid, b)
+		}
 	}
 	_, err := ns.putSmallFiles(ctx, nodes, t, 0)
 	return err

@@ -93,7 +93,9 @@ func (n *Name) Submit(ctx context.Context, changes Write) (uint64, error) {
 
 func (n *Name) submitTo(ctx context.Context, queue *writeQueue, changes Write) (uint64, error) {
 	w := &write{Write: changes, ctx: ctx, done: make(chan struct{})}
-	if w.Staged != nil {
+	if r := rehearsalOf(ctx); r != nil {
+		return 0, r.write(n, w, queue.removes)
+	} else if w.Staged != nil {
 		queue = &writeQueue{writer: rand.Uint64() | 1, removes: queue.removes}
 	}
 	if queue.add(w) {
@@ -156,12 +158,18 @@ func (q *writeQueue) next() (batch []*write) {
 	return batch
 }
 
-// repeatAlone puts the writes of a batch that was denied back at the head of the queue, since the quota may have room for some of them.
-// It returns the rest: those that are no longer wanted, and removals, which need no quota and go on together in [Name.Submit].
-func (q *writeQueue) repeatAlone(batch []*write) (rest []*write) {
+// isRefusal reports whether a batch failed for the quota or a full gap, which may be the doing of only some of its writes.
+func isRefusal(err error) bool {
+	_, inGap := errors.AsType[*GapError](err)
+	return inGap || errs.CodeOf(err) == rpc.Denied
+}
+
+// repeatAlone puts the writes of a batch that was refused back at the head of the queue. It returns the rest:
+// those that are no longer wanted, and removals over the quota, which need none and go on together in [Name.Submit].
+func (q *writeQueue) repeatAlone(batch []*write, overQuota bool) (rest []*write) {
 	var again []*write
 	for _, w := range batch {
-		if w.OnlyRemoves || w.ctx.Err() != nil {
+		if overQuota && w.OnlyRemoves || w.ctx.Err() != nil {
 			rest = append(rest, w)
 		} else {
 			w.alone, w.err, again = true, nil, append(again, w)
@@ -184,8 +192,8 @@ func (n *Name) serveWrites(q *writeQueue) {
 		cancel()
 		unopposed = err == nil && !b.opposed
 		writers := q.length() + len(batch)
-		if len(batch) > 1 && b.version == 0 && errs.CodeOf(err) == rpc.Denied {
-			batch = q.repeatAlone(batch)
+		if len(batch) > 1 && b.version == 0 && isRefusal(err) {
+			batch = q.repeatAlone(batch, errs.CodeOf(err) == rpc.Denied)
 		}
 		for _, w := range batch {
 			if err != nil && w.err == nil && b.version > 0 {

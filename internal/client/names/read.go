@@ -103,6 +103,11 @@ func (ns *Names) Node(ctx context.Context, cid slot.ContentID) (*listing.Node, e
 // nodeBytes asks for a node once. If that fails it waits for the node's hosts, for at most half of the time that is left, so that a gap
 // leaves some for the other keys. It does not wait again for one that it has lately waited for, or each key in a gap would take that long.
 func (ns *Names) nodeBytes(ctx context.Context, cid slot.ContentID) ([]byte, error) {
+	if r := rehearsalOf(ctx); r != nil {
+		if b, ok := r.nodes.Load(cid); ok {
+			return b.([]byte), nil
+		}
+	}
 	b, err := ns.smallFile(core.WithoutRetries(ctx), cid)
 	if _, awaited := ns.cache.awaitedNodes.Load(cid); errs.CodeOf(err) != rpc.Unavailable || awaited || core.IsHurried(ctx) {
 		return b, err

@@ -99,7 +99,10 @@ func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, 
 			return slot.ContentID{}, errNotStoredWhole
 		}
 	}
-	if err == nil {
+	dryRun, isDry := ctx.Value(rehearsalKey{}).(*rehearsal)
+	if err == nil && isDry {
+		err = s.rehearse(ctx, dryRun, file.entry)
+	} else if err == nil {
 		defer s.freeIfRelayed(freeMemory)()
 		wasCrowded, leave := s.uploader.uplink.join()
 		defer leave()
@@ -113,8 +116,10 @@ func (s *store) runUnder(ctx context.Context, code erasure.Code, r io.ReaderAt, 
 	case err == nil:
 		s.options.Progress(size, size)
 		*s.options.Root = file.entry.Root
-		s.uploader.roots.Add(file.entry.CID, file.entry.Root, size)
-		*s.options.Acked = s.confirmed[file.entry].acked()
+		if !isDry {
+			s.uploader.roots.Add(file.entry.CID, file.entry.Root, size)
+			*s.options.Acked = s.confirmed[file.entry].acked()
+		}
 		return file.entry.CID, nil
 	case ctx.Err() != nil:
 		return slot.ContentID{}, errs.Interrupted(ctx, s.lastError())

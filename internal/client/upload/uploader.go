@@ -8,6 +8,7 @@
 //	large files         putparts.go, partwriter.go, spool.go
 //	a name's version    version.go
 //	a term              term.go
+//	a dry run           rehearsal.go
 package upload
 
 import (

@@ -15,12 +15,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
-// Cost returns what a file counts against a quota: all that its n slots take on
-// the hosts, divided by the code's [erasure.Code.DiskCost]. For a large file that is
-// about its size. A small one counts with its padding, 25 KiB at least under the default code.
-func Cost(e slot.Entry) int64 {
-	return e.Layout().Span() * int64(e.Code.DataSymbols()) / int64(e.Code.Symbols())
-}
+// Cost is [slot.Entry.Cost].
+func Cost(e slot.Entry) int64 { return e.Cost() }
 
 // Usage returns all that an operator has been charged.
 func (c *Catalog) Usage(operator identity.ID) int64 {

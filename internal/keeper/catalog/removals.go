@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
@@ -10,8 +11,8 @@ import (
 // it cannot tell that one only removes. So such versions are charged to a second account of the operator, whose quota is fixed
 // and is never renewed. That is all that a client can gain by lying. See journal/removing-and-mirroring.md.
 
-// RemovalQuota has room for about 650 small versions under the default code, or four of the largest.
-const RemovalQuota = 16 << 20
+// RemovalQuota is the quota of that account.
+const RemovalQuota = api.RemovalQuota
 
 // removalPrefix is too long for anyone to find a key whose ID begins so.
 const removalPrefix = "removals of "

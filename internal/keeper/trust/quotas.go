@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -32,5 +33,6 @@ func (s *Service) showUsage(ctx context.Context, from rpc.Caller, _ rpc.None) (a
 		return api.OwnUsage{}, node.ErrNoQuorum
 	}
 	a := s.Catalog.AllowanceOf(from.ID, from.Grant.Quota)
-	return api.OwnUsage{Bytes: s.Catalog.Usage(from.ID), Quota: s.Catalog.QuotaOf(from.ID, from.Grant.Quota), Today: a.Today, Allowance: a.PerDay}, nil
+	return api.OwnUsage{Bytes: s.Catalog.Usage(from.ID), Quota: s.Catalog.QuotaOf(from.ID, from.Grant.Quota), Today: a.Today, Allowance: a.PerDay,
+		Removals: s.Catalog.Usage(catalog.RemovalAccount(from.ID))}, nil
 }
