@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,9 @@ func (n *NameRestore) checkNoneLeftOver(ctx context.Context) (sure bool, _ error
 	for _, dir := range slices.Compact([]string{filepath.FromSlash(typed), filepath.FromSlash(resolved)}) {
 		for above := ""; filepath.Dir(dir) != dir; {
 			dir, above = filepath.Dir(dir), filepath.Base(dir)+"/"+above
+			if err := n.checkUnlocked(dir); err != nil {
+				return false, err
+			}
 			record, _ := readRecord(dir) // Anyone may have put a file of that name there.
 			earlier = l.add(earlier, record, above, "")
 		}
@@ -80,7 +84,7 @@ func (l *leftOvers) add(earlier []earlierRestore, record []restoredFrom, above, 
 func (l *leftOvers) walk(ctx context.Context, folder string, isWritten, isRecorded bool, earlier []earlierRestore) error {
 	if isWritten {
 		record, err := readRecord(within(l.Into, folder))
-		if err != nil {
+		if err = cmp.Or(err, l.checkUnlocked(within(l.Into, folder))); err != nil {
 			return err
 		}
 		earlier = l.add(earlier, record, "", folder)

@@ -31,14 +31,17 @@ type NameRestore struct {
 	LeftOver func(path string)
 	Batch    int // zero for [restoreBatch]
 
-	putOff   []Item          // that failed in an earlier batch, and may pass later
-	inGaps   map[string]bool // the keys in gaps that have been listed all the same
-	restored []restoredFile  // by earlier batches, if a later one could replace them
-	stripped string          // the folders that every key loses, with their slashes, once that is known
+	putOff   []Item              // that failed in an earlier batch, and may pass later
+	inGaps   map[string]bool     // the keys in gaps that have been listed all the same
+	restored []restoredFile      // by earlier batches, if a later one could replace them
+	stripped string              // the folders that every key loses, with their slashes, once that is known
+	locks    map[string]*os.File // by their folders; nil for one that cannot be locked
 }
 
 // Run restores the files that can be listed, and only then waits for the gaps, if ctx has a deadline. It returns those that are left.
 func (n *NameRestore) Run(ctx context.Context) (gaps client.Gaps, _ error) {
+	n.locks = map[string]*os.File{}
+	defer n.unlock()
 	sure, err := UntilDeadline(ctx, func() (bool, error) { return n.prepare(ctx) })
 	if err != nil {
 		return nil, err
@@ -212,6 +215,9 @@ type restoredFile struct {
 
 // restore restores a batch, and notes its files if it may be followed by another, in this pass or the next.
 func (n *NameRestore) restore(ctx context.Context, items []Item, followed bool) error {
+	if err := n.lock(ctx, ""); err != nil { // A gap may have kept it from claiming the folder.
+		return err
+	}
 	report, from := n.Report, len(n.restored)
 	defer func() { n.Report = report }()
 	n.Report = func(r Result) {

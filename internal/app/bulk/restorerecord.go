@@ -98,8 +98,8 @@ func (n *NameRestore) restoring(folder string) restoredFrom {
 // claimFolder refuses a folder with files that are left over, and otherwise records this restore. A gap may hide whether a
 // file is left over. It then keeps the earlier record too, and reports false.
 func (n *NameRestore) claimFolder(ctx context.Context) (sure bool, err error) {
-	if err := os.MkdirAll(n.Into, 0o777); err != nil {
-		return false, fmt.Errorf("%w; %s", err, intoAdvice)
+	if err := n.lock(ctx, ""); err != nil {
+		return false, err
 	} else if sure, err = n.checkNoneLeftOver(ctx); err != nil {
 		return false, err
 	}
@@ -130,10 +130,15 @@ func (n *NameRestore) record(ctx context.Context, folder string, replaces bool) 
 		return fmt.Errorf("record what is restored: %w; %s", err, intoAdvice)
 	}
 	// No file can be written here either, but the folders that are there may be this user's.
-	entries, err := os.ReadDir(dir)
+	return n.eachWrittenIn(ctx, folder, func(below string) error { return n.record(ctx, below, replaces) })
+}
+
+// eachWrittenIn calls do for the folders within one that are on the disk, and that this restore may have files for.
+func (n *NameRestore) eachWrittenIn(ctx context.Context, folder string, do func(below string) error) error {
+	entries, err := os.ReadDir(within(n.Into, folder))
 	for i := 0; err == nil && i < len(entries); i++ {
 		if below := folder + entries[i].Name() + "/"; entries[i].IsDir() && n.writesInto(ctx, below) { // A link may lead out.
-			err = n.record(ctx, below, replaces)
+			err = do(below)
 		}
 	}
 	return err

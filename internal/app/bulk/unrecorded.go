@@ -27,6 +27,9 @@ func (n *NameRestore) markOf(path string) []byte {
 
 // mark does its best: a disk may have no attributes, and a file may be another user's.
 func (n *NameRestore) mark(path string) {
+	if strings.Contains(path, ".~") { // It may be no key: see [SeparateClashes].
+		return
+	}
 	var marks []byte
 	for end, more := n.stripped+path, true; more; _, end, more = strings.Cut(end, "/") {
 		marks = append(marks, n.markOf(end)...)
@@ -91,10 +94,15 @@ func (l *leftOvers) searchOtherVersions(ctx context.Context) error {
 
 // briefly returns the context of a step that may fail. It leaves most of the time before a deadline to the restore.
 func briefly(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(client.WithoutRetries(ctx), partOfTimeLeft(ctx, limit))
+}
+
+// partOfTimeLeft returns a wait, or a quarter of the time before a deadline if that is less.
+func partOfTimeLeft(ctx context.Context, wait time.Duration) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
-		limit = min(limit, time.Until(deadline)/4)
+		return min(wait, time.Until(deadline)/4)
 	}
-	return context.WithTimeout(client.WithoutRetries(ctx), limit)
+	return wait
 }
 
 var errTooManyVersions = rpc.Errorf(rpc.Failed, "the name has too many to search")
