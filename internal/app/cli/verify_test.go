@@ -15,7 +15,6 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/client/clienttest"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -94,14 +93,17 @@ func (d thinLink) Write(p []byte) (int, error) {
 
 // A write for each line would take half of the timeout, so there is time for them all.
 func TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk(t *testing.T) {
-	if err := verifyWithNoKeeper(t, slowDisk(20*time.Millisecond)); err != nil {
+	if err := verifyWithNoKeeper(t, slowDisk(20*time.Millisecond), outputGrace); err != nil {
 		t.Error(err)
 	}
-	knownbug.Shows(t, "B722", verifyWithNoKeeper(t, thinLink(20*time.Millisecond)))
+	// One that cannot take them all has as long as a pipe, and then two writes that are under way.
+	if err := verifyWithNoKeeper(t, thinLink(20*time.Millisecond), (bulk.MostGraces+2)*outputGrace); err != nil {
+		t.Error(err)
+	}
 }
 
 // verifyWithNoKeeper returns an error if the command ends late.
-func verifyWithNoKeeper(t *testing.T, out io.Writer) (late error) {
+func verifyWithNoKeeper(t *testing.T, out io.Writer, allowed time.Duration) (late error) {
 	n := newTestNetwork(t)
 	n.run(n.dir, "operator add alice")
 	synctest.Test(t, func(t *testing.T) {
@@ -116,7 +118,7 @@ func verifyWithNoKeeper(t *testing.T, out io.Writer) (late error) {
 		if err := verifyWithin(t, c, timeout, out, io.Discard); codeOf(err) != rpc.Unavailable {
 			t.Fatalf("it ended with %v", err)
 		}
-		if over := time.Since(began) - timeout; over > outputGrace {
+		if over := time.Since(began) - timeout; over > allowed {
 			late = fmt.Errorf("it ended %v after its timeout", over)
 		}
 	})
