@@ -1,6 +1,6 @@
 # B2611: under a low `--rate`, the proofs of `put --name` exceed it for a second at a time
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the fix of [B2260](b2260-put-name-downloads-unchanged-small-files.md) counted what `put --name` of 1,200 unchanged files received (P117). 0.1.0 does not limit that at all.
@@ -16,8 +16,8 @@ A proof waited for the bytes that had arrived, but reserved none, so up to 32 be
 ## Fix
 Proofs take their turn at the limiter, as reads do.
 
-## What is left
-The proofs of one pack still come together, about 85 kB under the default code, and look-ups reserve nothing. To pace each challenge was not tried: a host that is asked late could be given up as silent.
+The proofs of one pack still came together, about 85 kB under the default code, and look-ups reserved nothing.
+Now a look-up takes a turn too, and a pack's challenges are spread over its turn (`Throttle.Spread`). A host's time to answer begins only once it is asked, so none is given up for that.
 
 ## Test
-`TestProofsThatBeginTogetherKeepToTheRate` in `internal/keeper/tests/names`. Its check of the first second is expected to fail.
+`TestProofsThatBeginTogetherKeepToTheRate` in `internal/keeper/tests/names`.

@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,7 +33,7 @@ func newThrottle(bytesPerSecond int64) Throttle {
 	}
 }
 
-// meter has what arrives on a connection counted and charged.
+// meter has what passes a connection counted, and what arrives charged.
 func (c *Core) meter(conn net.Conn) net.Conn { return meteredConn{conn, c} }
 
 type meteredConn struct {
@@ -44,6 +45,12 @@ func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.core.received.Add(int64(n))
 	charge(c.core.Throttle.Wire, int64(n))
+	return n, err
+}
+
+func (c meteredConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.core.sent.Add(int64(n))
 	return n, err
 }
 
@@ -69,6 +76,21 @@ func (t Throttle) AwaitTurn(ctx context.Context, reply int64) error {
 	}
 	charge(t.Down, reply)
 	return nil
+}
+
+// Spread takes one turn for the replies to some requests, so that they end before those of later callers begin. The function that
+// it returns holds each request until the rate has allowed for those before it. If ctx ends, the requests will say so.
+func (t Throttle) Spread(ctx context.Context, replies int64) (pace func(reply int64)) {
+	if t.Down == nil || t.AwaitTurn(ctx, replies) != nil {
+		return func(int64) {}
+	}
+	began, asked := time.Now(), new(atomic.Int64)
+	return func(reply int64) {
+		before := float64(asked.Add(reply)-reply) / float64(t.Down.Limit())
+		if pause.For(ctx, time.Duration(before*float64(time.Second))-time.Since(began)) {
+			CatchUp(ctx, t.Wire) // for handshakes
+		}
+	}
 }
 
 // A turn at the limiter is for this share of a second's bytes, or this many bytes.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,14 +110,15 @@ func (vf *Verifier) challengeAll(ctx context.Context, copies []*storedCopy, dept
 			return cmp.Or(slices.Compare(a.shelf.Group[:], b.shelf.Group[:]), cmp.Compare(a.shelf.Index, b.shelf.Index), cmp.Compare(a.place.Offset, b.place.Offset))
 		})
 	}
-	vf.challengeRound(ctx, claims, answerBytes, depth)
-	for vf.challengeRound(ctx, claims, repeatBytes, depth) {
+	pace := vf.core.Throttle.Spread(ctx, proofBytes(copies))
+	vf.challengeRound(ctx, claims, answerBytes, depth, pace)
+	for vf.challengeRound(ctx, claims, repeatBytes, depth, pace) {
 	}
 }
 
 // challengeRound goes through each host's claims until that host fails to answer. It takes out those
 // that it has settled, and reports whether there were any.
-func (vf *Verifier) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim, maxAnswer int64, depth Depth) (settled bool) {
+func (vf *Verifier) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim, maxAnswer int64, depth Depth, pace func(reply int64)) (settled bool) {
 	var mu sync.Mutex
 	var hosts errgroup.Group
 	hosts.SetLimit(challengeWidth)
@@ -124,7 +126,8 @@ func (vf *Verifier) challengeRound(ctx context.Context, claims map[rpc.Peer][]cl
 		hosts.Go(func() error {
 			for len(left) > 0 {
 				n := oneChallenge(left, maxAnswer)
-				waiting, end := vf.whileWorthWaiting(ctx, left, depth)
+				pace(int64(n * slot.ProofSize(left[0].place.Entry))) // before the host's time begins
+				waiting, end := vf.whileWorthWaiting(ctx, host, left, depth)
 				answered := vf.challenge(waiting, host, left[:n])
 				if givenUp := end(); !answered && givenUp {
 					n = len(left)
@@ -143,20 +146,35 @@ func (vf *Verifier) challengeRound(ctx context.Context, claims map[rpc.Peer][]cl
 	return settled
 }
 
+type passSilentKey struct{}
+
+// PassingSilentHosts returns a context whose proofs give up a host that answers no pings for some seconds, once k others have passed.
+func PassingSilentHosts(ctx context.Context) context.Context {
+	return context.WithValue(ctx, passSilentKey{}, true)
+}
+
 // whileWorthWaiting ends the wait for one answer after half of the time that is left, once other hosts have proved k slots of
 // each of those files. The files have yet to be read, and would otherwise pass for unreadable.
-func (vf *Verifier) whileWorthWaiting(ctx context.Context, claims []claim, depth Depth) (_ context.Context, end func() (givenUp bool)) {
+func (vf *Verifier) whileWorthWaiting(ctx context.Context, host rpc.Peer, claims []claim, depth Depth) (_ context.Context, end func() (givenUp bool)) {
 	deadline, bounded := ctx.Deadline()
-	wait := time.Until(deadline) / 2
+	wait, passesSilent := time.Duration(math.MaxInt64), ctx.Value(passSilentKey{}) != nil
 	if depth == EnoughToRead {
 		wait = 0
-	} else if !bounded {
+	} else if bounded {
+		wait = time.Until(deadline) / 2
+	} else if !passesSilent {
 		return ctx, func() bool { return false }
 	}
 	waiting, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		pause.For(waiting, wait)
+		for began, t := time.Now(), vf.core.Timing(); time.Since(began) < wait && pause.For(waiting, min(wait-time.Since(began), t.Brief/2)); {
+			if passesSilent {
+				if vf.core.Pinger.Ping(host); vf.core.Pinger.SilentFor(host.ID, t.SlowHost/2) {
+					break
+				}
+			}
+		}
 		for i := range claims {
 			for claims[i].of.proved.Load() < int64(claims[i].place.Entry.Code.K) && pause.For(waiting, vf.core.Timing().Pause) {
 			}

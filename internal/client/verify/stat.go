@@ -107,6 +107,7 @@ func (vf *Verifier) StatRoot(ctx context.Context, req api.RootRequest) (api.File
 // askForReport is [core.Ask] for a report on a file. A keeper that calls it unavailable may itself be cut off from the hosts,
 // so that stands only if this client cannot read it either. The slots keep the states that the keeper gave them.
 func askForReport[Req any](ctx context.Context, vf *Verifier, call rpc.Call[Req, api.FileReport], req Req) (api.FileReport, error) {
+	vf.core.Throttle.Spread(ctx, lookupBytes)
 	asked := time.Now()
 	report, err := core.Ask(ctx, vf.core, call, req)
 	report.UseOurClock(asked)

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/client/core"
 	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/client/fetch"
 	"github.com/ferrowood/holdfast/internal/client/locate"
@@ -32,6 +31,8 @@ const (
 	verifyBatch = 4 * api.MaxLookup
 	// sampleWidth is how many stripes are read at once.
 	sampleWidth = 16
+	// lookupBytes is about what a keeper says of one file under the default code.
+	lookupBytes = 2 << 10
 )
 
 // Stored names a file to verify.
@@ -120,7 +121,7 @@ func (vf *Verifier) Verify(ctx context.Context, files []Stored, depth Depth) ite
 
 // verifyBatch tries each file's locations in turn, until one is whole.
 func (vf *Verifier) verifyBatch(ctx context.Context, files []Stored, depth Depth) []Verdict {
-	if core.CatchUp(ctx, vf.core.Throttle.Wire); ctx.Err() != nil { // Earlier proofs count towards the rate.
+	if vf.core.Throttle.Spread(ctx, int64(len(files))*lookupBytes); ctx.Err() != nil {
 		verdicts := make([]Verdict, len(files))
 		for i, f := range files {
 			verdicts[i] = Verdict{CID: f.CID, Root: f.Root, Err: ErrUnverified}
@@ -164,9 +165,6 @@ func (vf *Verifier) verifyBatch(ctx context.Context, files []Stored, depth Depth
 		if len(copies) == 0 {
 			vf.findEnded(ctx, files, func(i int) *error { return &verdicts[i].Err })
 			return verdicts
-		}
-		if vf.core.Throttle.Down != nil {
-			_ = vf.core.Throttle.AwaitTurn(ctx, proofBytes(copies)) // If ctx has ended, the verdicts say so.
 		}
 		vf.challengeAll(ctx, copies, depth)
 		vf.judgeAll(ctx, copies, depth, verdicts, readable)

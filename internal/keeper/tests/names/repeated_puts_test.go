@@ -14,7 +14,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -138,7 +137,7 @@ func TestAPackOnASilentHostDoesNotUseUpTheTimeout(t *testing.T) {
 			}
 			return nil
 		}
-		knownbug.Shows(t, "B1522", putAgain())
+		s.Must(putAgain())
 		s.Await("the keeper to notice", func() bool {
 			report, _ := s.Client.QuickStat(t.Context(), pack.CID)
 			return report.State == "repairing"

@@ -13,7 +13,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -80,7 +79,7 @@ func TestProofsThatBeginTogetherKeepToTheRate(t *testing.T) {
 			}
 			return nil
 		}
-		knownbug.Shows(t, "B2611", overrunAfter(time.Second))
+		s.Must(overrunAfter(time.Second))
 		s.Must(overrunAfter(15 * time.Second))
 	})
 }
