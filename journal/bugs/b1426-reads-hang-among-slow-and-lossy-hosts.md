@@ -63,6 +63,17 @@ The tests are `TestCopiesOnSlowHostsAreReadTogetherAndNotByTurns` and `TestOther
 The last row remains: such a read needs a slow host, and gets a small share of its link. So does a read that begins once that link is full.
 `TestAReadGetsHalfOfASlowHostsLinkWhileRepairsNeedItToo` in `internal/keeper/tests/reads` is expected to fail. Beside six rebuilds, a read that the link could carry in 63 s takes three to six minutes. No Go test shows the lost shelf.
 
+## Why the read gets so little
+That is the host's own division of its link (`host/link/shares.go`), and no fault of the client's. Against repair, reads get all but a sixth for 11 s, and then about three tenths. With only those weights changed, three runs of that test each gave:
+
+| weight of reads, against 65 for repair | the read, which the link could carry in 63 s |
+|---|---|
+| 17, as it is | 168, 212 and 315 s |
+| 65 | 113, 126 and 150 s |
+
+So this may be a limit. The read and the rebuilds need the same slow link, and the file is down to k slots. Whatever the reader gains, the repair of a file that is one host from loss must give up.
+No promise gives reads half, and equal weights did not reach that either. They were not kept.
+
 ## Known issue
 When about n−k of a file's slots are damaged and other holders are slow, a read that needs one of those, and shares its link with the repair, can take minutes. Give it a `--timeout`, and try again once repair has caught up.
 

@@ -1,6 +1,6 @@
 # B2286: a `put` whose `--timeout` is too short for eight files at once stores none of them
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the clients stored 12 files of 10 MB with `--rate 50mbit --timeout 22s`. One takes 6.2 s. Each run exited 5 and stored nothing (P111).
@@ -16,8 +16,14 @@ A second model found that it did more harm than the bug. A file that was too lar
 With a limit that was just enough, it named 3 files of 8 where 0.1.0 named all (once). And `put --name` still acknowledged none, since it waits five seconds for a version whatever the deadline.
 [The patch](../unmerged/b2286-attempt.patch) is kept.
 
-## What to do
-Give a longer `--timeout`, or fewer files.
+## Fix
+Nothing is stopped. Under a deadline, a file of over 128 KiB begins beside others only if the smallest of them would still end in half of the time that is left (`window.leavesTime`).
+That goes by 32 KiB/s until a store has ended, and then by the best pace so far. Only bytes that the client has sent count, so duplicates show none.
+A file of half the size of any under way may always begin, and so may one that the keepers say they have. A version waits for its files a quarter of the time that is left at most.
+
+## What it costs
+If the limit is short for 32 KiB/s, the first large file goes alone, and up to 31 that wait are hashed once more.
+An uplink that carries under 32 KiB/s of files, or files of 128 KiB or less, still need time for all that begin together.
 
 ## Tests
-`TestEachPutWithTimeForAFewFilesStoresMore` in `internal/keeper/tests/store` is expected to fail.
+`TestEachPutWithTimeForAFewFilesStoresMore` in `internal/keeper/tests/store`.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/client/verify"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -96,7 +97,7 @@ func (s *Store) Publish(ctx context.Context, c *client.Client, name *client.Name
 		s.run(ctx, paths)
 	}()
 	for room := int64(firstVersionBytes); ; {
-		files, bytes := p.gather(room)
+		files, bytes := p.gather(ctx, room)
 		if len(files) == 0 {
 			break
 		}
@@ -190,7 +191,7 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 	f.mount = renewNote(old.Meta[mountNote], f.mount)
 	f.read, f.mayChangeUnseen = time.Now(), s.mirrors && s.DryRun == nil && f.size() > 0 && !showsWrites(f.path)
 	opts := append(s.optionsFor(f.upload), client.WithSpareQuota(versionQuota+p.unnamed.Load()))
-	content, isOld, err := p.contentOf(ctx, s.uploading(f.upload), f.upload, old.Content, opts)
+	content, isOld, err := p.contentOf(verify.PassingSilentHosts(ctx), s.uploading(f.upload), f.upload, old.Content, opts)
 	if err != nil {
 		return err
 	}
@@ -231,7 +232,7 @@ func (p *publisher) isConfirmed(ctx context.Context, old client.Object) bool {
 }
 
 // gather returns the files of the next version, in the order of their keys, or none at the end. It also counts the bytes to pack.
-func (p *publisher) gather(room int64) (files []*uploaded, bytes int64) {
+func (p *publisher) gather(ctx context.Context, room int64) (files []*uploaded, bytes int64) {
 	defer func() {
 		slices.SortFunc(files, func(a, b *uploaded) int { return cmp.Compare(a.object.Key, b.object.Key) })
 	}()
@@ -244,7 +245,7 @@ func (p *publisher) gather(room int64) (files []*uploaded, bytes int64) {
 			if !more {
 				return files, bytes
 			} else if files = append(files, f); due == nil {
-				due = time.After(versionWait)
+				due = time.After(partOfTimeLeft(ctx, versionWait))
 			}
 			if pieces := f.object.Content.Pieces(); len(pieces) == 1 && pieces[0].In == (client.Stored{}) {
 				bytes += f.result.Size

@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/ferrowood/holdfast/internal/client/errs"
 	"github.com/ferrowood/holdfast/internal/client/streams"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -172,6 +173,8 @@ func ReadFailure(err error) error {
 		return ErrChanged
 	} else if errors.Is(err, slot.ErrMiscoded) {
 		return errMiscoded
+	} else if errors.Is(err, context.DeadlineExceeded) { // That is no fault of the file's, and a later run may pass.
+		return errs.Because(err, rpc.Busy, "the file was still being read")
 	} else if err != nil {
 		return fmt.Errorf("read the file: %w", err)
 	}

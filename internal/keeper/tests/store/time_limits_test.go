@@ -10,7 +10,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -40,10 +39,9 @@ func TestEachPutWithTimeForAFewFilesStoresMore(t *testing.T) {
 				return nil
 			}}).Run(ctx, []string{dir})
 			if cancel(); stored <= before {
-				err = fmt.Errorf("%d files are stored after a run of %v, and %d were before", stored, limit, before)
+				t.Errorf("%d files are stored after a run of %v, and %d were before", stored, limit, before)
 			}
 			before = stored
 		}
-		knownbug.Shows(t, "B2286", err)
 	})
 }
