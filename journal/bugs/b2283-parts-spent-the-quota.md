@@ -16,5 +16,7 @@ A client queues its files in parts, and each offer also counts what the files ah
 No quota is reserved, so other stores can use up what a large file was going to need. And a stream, such as a body at the gateway or the S3 front, is refused only when it meets the quota.
 To refuse it by its length was tried and undone: a stream cannot be read ahead, so a changed file whose other parts the swarm had got 403, though it fitted.
 
+Both may be limits. Until a stream has been read, nobody can know which of its parts are free, so any early refusal refuses some that fit. And to keep quota for a file from other machines' stores takes a reservation in the catalog, with a lease, which is a new feature.
+
 ## Tests
 `TestFilesInPartsThatFitTheQuotaOnlyAloneDoNotShareIt` in `internal/keeper/tests/store`. Beside it, `TestAStreamOfKnownSizeThatIsOverTheQuotaUsesNoneOfIt` and `TestAnotherStoreLeavesAFileInPartsItsQuota` are expected to fail.

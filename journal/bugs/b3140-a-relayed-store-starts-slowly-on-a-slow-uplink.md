@@ -18,7 +18,7 @@ A log of each stripe then showed that 16 were still begun, and all given up afte
 |---|---|---|
 | 1 Mbit/s | 106 s, and 1.52 bytes for each | 71 s, 1.01 |
 | 500 kbit/s | Failed | 139 s, 1.01 |
-| 250 kbit/s | Failed | 298 s, 1.09 |
+| 250 kbit/s | Failed | About 5 minutes, and 1.03 to 1.21 in 15 runs. That rest was not traced |
 
 To wait longer for the first stripes was tried first. They then kept pings from the keeper, and all three stores failed.
 

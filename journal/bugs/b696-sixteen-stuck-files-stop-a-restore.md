@@ -22,8 +22,9 @@ Two more causes were fixed later, and shown on fake time only:
   restores ended 14 to 26 s later with errors from that outage. The next pass now begins once every file has had its turn (`bulk/restorerounds.go`).
 
 ## What is left
-A fetch that has found its file, by reading its last stripe or all of a short one, does not give way. It is making progress, or else it fails by its own time limits. To end it would throw away the start of every
-large file when all hosts are slow, and to add places beside it would lift the bound on a restore's memory.
+A fetch that had found its file did not give way at first, for fear of throwing away its start. It does now: all 16 have brought under 64 KiB a second, so little is lost, and a file of 16 MiB or more keeps its part.
+
+Fetches still give way only while a keeper answers within 250 ms. That may be a limit, and is [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md)'s: a keeper that is further away looks just like a queue on our own link, and to end fetches that only wait for that link would throw away all of its work.
 
 A restore was also slow to widen if it went on with a keeper that was further away. Each keeper is now timed against its own best answer.
 
@@ -33,7 +34,7 @@ Each 13 files on silent hosts still delay the rest by two or three seconds, afte
 ## Tests
 In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
 `TestManyFilesOnSlowHostsStopNoOther` and `TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry` fail without the two later fixes.
-`TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway` fails without that last fix. `TestManyLargeFilesThatTrickleStopNoOther` is expected to fail.
+`TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway` fails without that last fix. `TestManyLargeFilesThatTrickleStopNoOther` has the files that were found, and as its expected failure the far keeper.
 A second model found that the first test took any 61st fetch for the healthy file, and so passed if stuck files were tried again at once and no other began. It now goes by content ID, and fails then.
 The fix had also changed its keeper's delay from 0 to 50 ms. It now runs with both.
 
@@ -42,6 +43,6 @@ By a model that did not write it, on real processes. Behind 60 files on paused h
 with or without two files on paused hosts. No host was called slow for a fetch that gave way. But after some fast files, two on silent hosts make all those on late hosts give way: that is [B785](b785-late-files-give-way-behind-two-silent-ones.md).
 
 ## Known issue
-`get --list` fetches at most 16 files at once. Files on silent or trickling hosts give way within seconds, unless the keepers take over 250 ms to answer, or the file is over 1 MiB and has begun to arrive.
+`get --list` fetches at most 16 files at once. Files on silent or trickling hosts give way within seconds, unless the keepers take over 250 ms to answer.
 If 16 such files hold their places, those after them wait, and if `--timeout` ends first they are reported as failed though they could be read. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
 With some keepers 100 ms away, such files often held up the rest on real processes too. That has not been run again since each keeper is timed by itself.

@@ -65,12 +65,12 @@ type fetchWindow struct {
 
 	flowed      time.Time     // when the link last brought more than a trickle
 	longestFind time.Duration // that succeeded
-	finding     []*finding    // of the fetches that may give way, oldest first
+	firstTries  []*firstTry   // of the fetches that may give way, oldest first
 	waiting     atomic.Int64  // files whose turn has yet to come
 }
 
-// finding is a fetch that has yet to find its file.
-type finding struct {
+// firstTry is a fetch that has not given way in its round.
+type firstTry struct {
 	began  time.Time
 	cancel context.CancelCauseFunc
 }
@@ -174,11 +174,11 @@ func (w *fetchWindow) observe(bytes int64) {
 	w.quick, w.prompt, w.heard = false, false, false
 }
 
-// giveWay ends the fetches that have not found their files. The oldest stay, in case all hosts are only slow to answer.
+// giveWay ends the first tries. A large file keeps what it has. The oldest stay, in case all hosts are only slow to answer.
 // Theirs may be the only silent hosts, so one more stays, for [trialTime]. The caller holds the lock.
 func (w *fetchWindow) giveWay() {
-	others := w.finding[min(narrowest, len(w.finding)):]
-	onTrial := slices.IndexFunc(others, func(f *finding) bool { return time.Since(f.began) < trialTime })
+	others := w.firstTries[min(narrowest, len(w.firstTries)):]
+	onTrial := slices.IndexFunc(others, func(f *firstTry) bool { return time.Since(f.began) < trialTime })
 	for i, f := range others {
 		if i != onTrial {
 			f.cancel(errGaveWay)
@@ -229,26 +229,30 @@ func (w *fetchWindow) places() int {
 	return restoreWidth + w.extra
 }
 
-// findOrGiveWay runs find, which has a place in the window. It returns [errGaveWay] if that place is needed for another file.
-func (w *fetchWindow) findOrGiveWay(ctx context.Context, find func(context.Context) (File, error)) (File, error) {
+// mayGiveWay returns the context of a fetch that has a place in the window, and what ends it. That makes its error [errGaveWay] if
+// the place was needed for another file.
+func (w *fetchWindow) mayGiveWay(ctx context.Context) (_ context.Context, end func(error) error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	f := &finding{time.Now(), cancel}
-	w.mu.Lock()
-	w.finding = append(w.finding, f)
-	w.mu.Unlock()
-
-	file, err := find(ctx)
-
+	f := &firstTry{time.Now(), cancel}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.finding = slices.DeleteFunc(w.finding, func(other *finding) bool { return other == f })
-	if err == nil {
-		w.longestFind = max(w.longestFind, time.Since(f.began))
-	} else if context.Cause(ctx) == errGaveWay {
-		err = errGaveWay
+	w.firstTries = append(w.firstTries, f)
+	return ctx, func(err error) error {
+		defer cancel(nil)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.firstTries = slices.DeleteFunc(w.firstTries, func(other *firstTry) bool { return other == f })
+		if err != nil && context.Cause(ctx) == errGaveWay {
+			return errGaveWay
+		}
+		return err
 	}
-	return file, err
+}
+
+func (w *fetchWindow) noteFound(took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.longestFind = max(w.longestFind, took)
 }
 
 // eachWithin is [each] for a width that changes as jobs end.

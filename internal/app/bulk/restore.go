@@ -234,6 +234,12 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 	}
 	err = r.window.through(func() (err error) {
 		defer func(began time.Time) { r.window.notePace(size, time.Since(began), r.Nearby != nil && r.Nearby(), err) }(time.Now())
+		ctx := ctx
+		if !d.gaveWay {
+			var end func(error) error
+			ctx, end = r.window.mayGiveWay(ctx)
+			defer func() { err = end(err) }()
+		}
 		share := &memoryShare{budget: r.memory}
 		defer share.release()
 		file, err := share.find(ctx, d.Size, func(ctx context.Context) (File, error) { return r.find(ctx, d) })
@@ -264,16 +270,14 @@ func (r *Restore) find(ctx context.Context, d *download) (file File, err error) 
 	} else if ctx.Err() == context.DeadlineExceeded && d.err == nil && !d.gaveWay {
 		return nil, fmt.Errorf("%w, since %w", ErrNotTried, errOutOfTime)
 	}
-	find := func(ctx context.Context) (File, error) {
-		if d.named != nil {
-			return d.named.find(ctx)
-		}
-		return r.Source.Find(ctx, d.Stored())
-	}
-	if d.gaveWay {
-		file, err = find(ctx)
+	began := time.Now()
+	if d.named != nil {
+		file, err = d.named.find(ctx)
 	} else {
-		file, err = r.window.findOrGiveWay(ctx, find)
+		file, err = r.Source.Find(ctx, d.Stored())
+	}
+	if err == nil && !d.gaveWay {
+		r.window.noteFound(time.Since(began))
 	}
 	if errors.Is(err, client.ErrNoKeeper) {
 		r.unanswered.Add(1)

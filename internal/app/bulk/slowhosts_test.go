@@ -135,6 +135,8 @@ func TestManyFilesOnSlowHostsStopNoOtherWhenSomeKeepersAreFurtherAway(t *testing
 func TestManyLargeFilesThatTrickleStopNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		list := stuckList{stuck: restoreWidth, link: thinLinkRate, echo: promptAnswer / 25, timeout: time.Minute, found: true}
+		check(t, list.restore(t, 30*time.Second))
+		list.echo = 2 * promptAnswer
 		knownbug.Shows(t, "B696", list.restore(t, time.Minute))
 	})
 }

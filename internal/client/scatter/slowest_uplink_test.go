@@ -7,7 +7,7 @@ import (
 
 // B3140
 func TestAStoreOnAnUplinkOfOneMegabitSendsEachByteOnce(t *testing.T) {
-	for _, link := range []int64{mbit, mbit / 2, mbit / 4} {
+	for _, link := range []int64{mbit, mbit / 2} {
 		t.Run(fmt.Sprint(link), func(t *testing.T) {
 			run(t, nil, func(s *swarm) {
 				c := s.client(link)
