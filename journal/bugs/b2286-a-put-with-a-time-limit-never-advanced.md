@@ -22,7 +22,7 @@ That goes by 32 KiB/s until a store has ended, and then by the best pace so far.
 A file of half the size of any under way may always begin, and so may one that the keepers say they have. A version waits for its files a quarter of the time that is left at most.
 
 ## What it costs
-If the limit is short for 32 KiB/s, the first large file goes alone, and up to 31 that wait are hashed once more.
+If the limit is short for 32 KiB/s, the first large file goes alone, and up to 31 that wait are hashed once more. Duplicates of over 256 MiB then go one at a time.
 An uplink that carries under 32 KiB/s of files, or files of 128 KiB or less, still need time for all that begin together.
 
 ## Tests
