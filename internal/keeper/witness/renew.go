@@ -27,6 +27,11 @@ func (s *Service) Tick(v *view.View) {
 	s.NoteWitnessed(v.Generation.Number, v.Witnessed) // An answer counts for its full time, even if the host then loses its disk.
 	s.forgetAllBut(old)
 	s.tellOfTakeover(v)
+	if len(old) > 0 && s.IsWitnessed(v) {
+		if ages := s.TakeLoadedAges(); len(ages) > 0 {
+			s.Tasks.Go(func(ctx context.Context) { s.addDowntime(ctx, old, ages) })
+		}
+	}
 	if !v.Ours(group.ID{}) || !s.CanWrite(v) {
 		return
 	} else if len(v.Generation.FormerWitnesses()) > 0 {
@@ -44,6 +49,9 @@ func (s *Service) Tick(v *view.View) {
 	g, next := v.Generation, s.choose(v)
 	if len(old) == 0 && g.Unfounded() && len(next) < s.CodeForNewFiles().N {
 		return // Nothing is stored or believed yet, and so few hosts could take the quorum with them.
+	}
+	if len(next) < len(old) && !v.Witnessed.After(lately) && !slices.ContainsFunc(old, s.isRevoked) {
+		return // Calls have shown that the witnesses are back, and the view that next was chosen from has yet to.
 	}
 	if !slices.Equal(next, old) && (len(old) == 0 || len(next) == 0 || v.WitnessedSince(next, s.CodeForNewFiles()).After(lately)) {
 		s.Tasks.Start(renewTask, nil, func(ctx context.Context) error { return s.replace(ctx, g, next) })
