@@ -12,7 +12,5 @@ Half a second later another host was found within the same limits; why it had no
 
 ## Fix
 The keeper orders the rebuild first, and has the stray handed over only if that shelf is the host's one reason to refuse. The host then takes the second order however full its link has become, within its memory and disk.
-See `TestAHostMakesWayOnlyForARebuildThatItWouldTake` and `TestAHostThatHasMadeWayTakesTheOrderThoughItsLinkHasFilledMeanwhile`.
-The host can still refuse the second order if its memory, disk or traffic has run out during the handover. No run has shown that.
 
-To rebuild beside the stray and hand it over afterwards was the other choice. It would have put two slots of a file on one host in every such move, and not only when the handover fails.
+That still handed a shelf over while its group lacked a seat. So since [B5016](b5016-a-handover-in-a-group-that-lacks-seats.md) no host makes way: it keeps its stray until the group is whole. See `TestAHostKeepsItsStrayBesideTheShelfThatItRebuilds`.

@@ -1,6 +1,6 @@
-# B731: after a lost catalog, k hostile hosts can have honest hosts replaced
+# B731: after a lost catalog, k hostile hosts can give an honest host's seat to an accomplice
 
-Status: open. Effect: requests.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
@@ -17,13 +17,20 @@ Shelves keep no tickets, so a lost catalog cannot tell a file that k shelves pro
 Outside a recovery such a file is partial, and no seat moves for it. We treated it so here too. A lying holder then kept a true file short of a slot for good,
 and `TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt` failed. So it was not kept. To tell the two files apart needs a receipt on the shelves.
 
+## Fix
+`seats.Swap` gave a seat with holes to a shelf that had the very same holes. Now another host takes it only with fewer, unless the seat must move anyway. So a file that is withheld from everybody moves no seat.
+
+## What is left, and why it may be a limit
+The k hosts can serve the file to hosts of their own, and to the keepers. Once one of those is drawn, it has a better shelf, and takes the seat.
+The keepers then see a file that k shelves prove, that they can read, that another host has rebuilt, and that the holder says it cannot get. They see just the same if the file was acknowledged, its sources are honest, and the holder lies.
+P4 wants that seat moved. Probers cannot decide, since the k hosts refuse only the holder. To tell the two apart takes a receipt on the shelves, or a keeper that carries the slot to the holder itself. Both are new features.
+
 ## Tests
-`TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` in `internal/keeper/tests/recovery` is an expected failure.
-A second model saw it show the bug in five runs of five, and not when nothing was withheld. The loop that it shares with an older test was moved unchanged.
+In `internal/keeper/tests/recovery`, `TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` was the expected failure. `TestHostsCannotGiveASeatToAnAccompliceWithAFileThatTheyAddAfterALostCatalog` is expected to fail.
 
 ## Known issue
-After a lost catalog, k hostile hosts of one group can have a file of their own listed, and then withhold it from rebuilders. The group's honest hosts cannot fill those holes, and lose their seats.
-That costs repair traffic, and each seat is drawn anew, so it may go to another hostile host. A file stays readable while at most n−k of its hosts are hostile.
+After a lost or restored catalog, k hostile hosts of one group can have a file of their own listed, and serve it only to their accomplices. The group's honest hosts cannot fill those holes, and lose their seats when an accomplice is drawn.
+A file stays readable while at most n−k of its hosts are hostile.
 
 ## A fix that was undone
 A recovered file that a seated holder denied was rescued to a new group, so that no seat moved for it. That passed this bug's test.

@@ -138,8 +138,7 @@ func (r *Rebuilder) admit(o *order, finished bool) error {
 		return rpc.Errorf(rpc.Unavailable, "the host is stopping")
 	}
 	need := o.roomNeeded(r.cfg.Store)
-	// A host that is told to rebuild beside another shelf had link to spare a moment ago, and may since have handed that shelf over for this.
-	anyPace := o.Standby && need <= 0 || o.Beside
+	anyPace := o.Standby && need <= 0
 	if r.Spare() == 0 && !finished && !(anyPace && r.hasRoom()) {
 		return &rpc.Error{Code: rpc.Busy, Message: "the host has all the rebuilds that it can take", RetryAfter: r.cfg.Deadline().Beat()}
 	}

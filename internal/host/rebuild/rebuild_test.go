@@ -103,18 +103,6 @@ func TestAHostWithNoLinkToSpareTakesAnOrderOnlyForAStandbyThatItHas(t *testing.T
 	r.wantWhole(r.await(0)) // while the helpers hold back
 }
 
-// B3372
-func TestAHostThatHasMadeWayTakesTheOrderThoughItsLinkHasFilledMeanwhile(t *testing.T) {
-	r := newRig(t, sizes...)
-	r.gate = make(chan struct{})
-	r.down.Store(10)
-	r.want("", r.Start(r.order(1, 1)))
-	o := r.order(0, 1)
-	r.want(rpc.Busy, r.Start(o))
-	o.Beside = true
-	r.want("", r.Start(o))
-}
-
 func TestASlowHostRefusesTheSecondKeeperThatTakesUpItsOffer(t *testing.T) {
 	r := newRig(t, sizes...)
 	r.down.Store(10)

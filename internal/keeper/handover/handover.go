@@ -159,22 +159,13 @@ func (s *Service) DropUnlabelled(ctx context.Context, num group.HostNum, rec *gr
 // HandOverShelf orders a drop. If the successor lacks some slots, it has it copy
 // them and orders the drop again. It returns those that are lacking even then. The group must be whole at each order.
 func (s *Service) HandOverShelf(ctx context.Context, stray Stray, rec *group.Record) (api.DropReply, error) {
-	return s.handOver(ctx, stray, rec, s.confirmWhole)
-}
-
-// MakeWay is [Service.HandOverShelf] in a group that only the stray's host is free to make whole.
-func (s *Service) MakeWay(ctx context.Context, stray Stray, rec *group.Record) (api.DropReply, error) {
-	return s.handOver(ctx, stray, rec, func(context.Context, group.ID) error { return nil })
-}
-
-func (s *Service) handOver(ctx context.Context, stray Stray, rec *group.Record, lastCheck func(context.Context, group.ID) error) (api.DropReply, error) {
 	drop, err := s.nameSuccessor(ctx, stray, rec)
 	if err != nil {
 		return api.DropReply{}, err
 	}
 	signed, shelf := identity.Sign(s.Self, drop), stray.Label.Shelf
 	orderDrop := func() (api.DropReply, error) {
-		if err := lastCheck(ctx, rec.ID); err != nil {
+		if err := s.confirmWhole(ctx, rec.ID); err != nil {
 			return api.DropReply{}, err
 		}
 		return node.Ask(ctx, s.Node, s.DropTimeout(rec), api.DropShelf, stray.Host.Peer, signed)

@@ -18,8 +18,7 @@ import (
 // order sends the new host all that it needs for the rebuild. An open group is sealed first, so that the
 // packing list is complete.
 func (s *Service) order(ctx context.Context, mv *move) error {
-	if v := s.View(); v.Phase == view.Scanning && v.Host(mv.To).Status.Scanned != v.Generation.Number {
-		// It may have this very shelf, and the order would take the place of its assignment.
+	if awaitsInventory(s.View(), mv.To) {
 		return rpc.Errorf(rpc.Busy, "the host has yet to show its shelves")
 	} else if !s.groups.FetchList(ctx, mv.Shelf.Group) {
 		return node.ErrNoList
@@ -33,22 +32,14 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
-	err = s.sendOrder(ctx, mv, rec, false)
-	// A host names its other shelf only if nothing else keeps it from the rebuild. Otherwise the handover would gain nothing.
-	if _, occupied := api.OtherShelf(err); occupied && mv.Stray != nil {
-		s.makeRoom(ctx, mv, rec)
-		if rec, _, err = s.currentNeed(mv); err == nil {
-			err = s.sendOrder(ctx, mv, rec, true)
-		}
-	}
-	if err == nil && mv.Stray != nil {
-		s.scheduler.noteHandover(mv)
+	if err = s.sendOrder(ctx, mv, rec); err == nil && mv.Stray != nil {
+		s.scheduler.noteBeside(mv)
 	}
 	return err
 }
 
-// sendOrder orders the rebuild of a sealed group's shelf. If beside is set, the host may keep another shelf of the group.
-func (s *Service) sendOrder(ctx context.Context, mv *move, rec *group.Record, beside bool) error {
+// sendOrder orders the rebuild of a sealed group's shelf.
+func (s *Service) sendOrder(ctx context.Context, mv *move, rec *group.Record) error {
 	sealed, err := s.groups.SealOrder(rec)
 	if err != nil {
 		return err
@@ -60,7 +51,7 @@ func (s *Service) sendOrder(ctx context.Context, mv *move, rec *group.Record, be
 	mv.labelOrder, mv.Bytes = rec.Version, rec.Contents.Span
 	order := api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, WriteOffs: rec.WriteOffs,
-		Extra: mv.Yields, Beside: beside, Standby: mv.Standby,
+		Extra: mv.Yields, Beside: mv.Stray != nil, Standby: mv.Standby,
 	}
 	if !mv.levels {
 		s.addSources(&order, mv, rec)
@@ -85,21 +76,6 @@ func (s *Service) addSources(order *api.RebuildOrder, mv *move, rec *group.Recor
 		elsewhere = seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))
 	}
 	order.Copies, order.Permit = s.otherCopies(v, rec, elsewhere), s.SharePermit(mv.to.Peer.ID, rec.ID, rec.Code)
-}
-
-// makeRoom asks the move's host to hand over its stray shelf of the same group. Handovers usually wait until
-// the group is whole, but here no other host is free to make it whole. The repair must not depend on the
-// stray's successor, which may be slow or lying. So the wait is short, and the host can keep both shelves.
-func (s *Service) makeRoom(ctx context.Context, mv *move, rec *group.Record) {
-	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Move()/2)
-	defer cancel()
-	l, err := s.handover.StrayOn(ctx, mv.to, rec, *mv.Stray)
-	if err == nil {
-		_, err = s.handover.MakeWay(ctx, l, rec)
-	}
-	if err != nil {
-		s.Log.Info("a host keeps its stray shelf beside the one that it rebuilds", "group", rec.ID, "index", mv.Stray.Index, "host", mv.to.Peer.ID.Short(), "error", err)
-	}
 }
 
 // orderFailed returns the error that ends a move whose order was not accepted. It decides whether the host

@@ -69,9 +69,7 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	s.startReadingLostFiles(needs)
 	needs = append(slices.DeleteFunc(needs, s.awaitsReadableFile), s.misplaced(v)...)
 	if v.Phase == view.Scanning {
-		needs = slices.DeleteFunc(needs, func(need seats.Need) bool {
-			return !need.Endangered && (need.Reason != seats.Lost || need.Holder == group.Vacant && v.Trickling)
-		})
+		needs = slices.DeleteFunc(needs, func(need seats.Need) bool { return waitsForScan(v, need) })
 		for i, need := range needs {
 			needs[i] = duringScan(v, need)
 		}
@@ -81,6 +79,20 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	defer s.scheduler.mu.Unlock()
 	s.scheduler.planner.NoteLostElsewhere(others)
 	return s.scheduler.planner.Queue(time.Now(), needs, early)
+}
+
+// waitsForScan reports whether a need is kept from the planner during a scan. Holes are while their holder has yet to show
+// its shelves: it could get no order, and its time to fill them would run out meanwhile.
+func waitsForScan(v *view.View, need seats.Need) bool {
+	if need.Reason == seats.Holed && awaitsInventory(v, need.Holder) {
+		return true
+	}
+	return !need.Endangered && (need.Reason != seats.Lost || need.Holder == group.Vacant && v.Trickling)
+}
+
+// awaitsInventory reports whether a host may get no order yet. It may have the very shelf, and the order would take the place of its assignment.
+func awaitsInventory(v *view.View, host group.HostNum) bool {
+	return v.Phase == view.Scanning && v.Host(host).Status.Scanned != v.Generation.Number
 }
 
 // duringScan returns a need as it stands while slow hosts may yet show their shelves. Any of them may be a
@@ -182,10 +194,10 @@ func (sch *scheduler) end(mv *move, how planner.Ending, err error) int {
 	return sch.planner.End(time.Now(), mv.Move, how)
 }
 
-func (sch *scheduler) noteHandover(mv *move) {
+func (sch *scheduler) noteBeside(mv *move) {
 	sch.mu.Lock()
 	defer sch.mu.Unlock()
-	sch.planner.NoteHandover(mv.Move)
+	sch.planner.NoteBeside(mv.Move)
 }
 
 // endMove tells the planner how a move ended, so that it can back off the host or the shelf.

@@ -154,6 +154,9 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 			built.Holes = slices.Concat(built.Holes, list.Without(mv.list).Offsets())
 		}
 		standsBy = (mv.levels || shelves.StandsBy(rec, need)) && old.Blameless(s.Self.Trust()) // An open complaint is no verdict, and absence draws them.
+		if need.Reason == seats.Holed && (mv.StandIn || !holder.Keeps(rec.ID) || rec.Redraw.Due.Has(built.Index)) {
+			need.Reason = seats.Departing // The seat must move, even if its holes stay.
+		}
 		if swapped, err = seats.Swap(rec, built, need); swapped {
 			seats.KeepDate(rec, need, s.Deadline, time.Now())
 			rec.ShareWaived = rec.ShareWaived || mv.Limits.PerRegion > placement.Ideal(rec.Code).PerRegion

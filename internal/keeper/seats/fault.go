@@ -158,7 +158,9 @@ func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 	holes, oldHoles := owedAmong(rec, r.Index, r.Holes), setOf(old.Holes)
 	newHole := slices.ContainsFunc(holes, func(offset int64) bool { return !oldHoles[offset] })
 	empty := len(holes)+rec.WriteOffs.OnShelf(r.Index) >= rec.Contents.Files
-	if empty || newHole && need.Reason != Lost && r.Host != seat.Host {
+	// Else a hole that nobody can fill, as of a file that its holders withhold, would cost one honest host after another the seat.
+	noBetter := need.Reason == Holed && len(oldHoles) > 0 && len(holes) >= len(oldHoles)
+	if empty || r.Host != seat.Host && (newHole && need.Reason != Lost || noBetter) {
 		return false, nil
 	}
 

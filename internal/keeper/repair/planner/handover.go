@@ -11,8 +11,8 @@ import (
 )
 
 // strays is what a planner has learned from hosts that refused a shelf, because
-// they still have another of its group. Such a host is drawn last. It is asked to
-// hand that shelf over first, and if it cannot, to keep both.
+// they still have another of its group. Such a host is drawn last. It keeps
+// both, since no shelf is handed over while its group lacks a seat.
 type strays struct {
 	of      map[group.ID]map[group.HostNum]stray
 	waiting map[group.ShelfID]bool  // lost shelves that can go only to such a host
@@ -26,7 +26,7 @@ type stray struct {
 }
 
 // NoteStray records that a move's host has another shelf of the group. If the
-// move was to begin by handing that over, the host is passed over for a grace.
+// move allowed for that, the host is passed over for a grace.
 func (p *Planner) NoteStray(now time.Time, mv *Move, index int) {
 	id := mv.Shelf.Group
 	if p.strays.of[id] == nil {
@@ -35,8 +35,8 @@ func (p *Planner) NoteStray(now time.Time, mv *Move, index int) {
 	p.strays.of[id][mv.To] = stray{index: index, seen: now, stuck: mv.Stray != nil}
 }
 
-// NoteHandover records that a move's host has taken its order, whatever became of its other shelf.
-func (p *Planner) NoteHandover(mv *Move) {
+// NoteBeside records that a move's host has taken its order, beside its other shelf.
+func (p *Planner) NoteBeside(mv *Move) {
 	delete(p.strays.of[mv.Shelf.Group], mv.To)
 	delete(p.strays.waiting, mv.Shelf)
 }
@@ -92,10 +92,9 @@ func (l *strays) closesRing(host group.HostNum, seat group.ShelfID) bool {
 	return false
 }
 
-// afterHandover looks for a host that is ruled out only by its stray shelf, and returns a move that begins
-// with that shelf's handover. exists reports whether there is such a host to wait for. It is a last resort,
-// since a handover otherwise waits until the group is whole.
-func (s *search) afterHandover(limits placement.Limits) (mv *Move, exists bool) {
+// besideStray looks for a host that is ruled out only by its stray shelf. exists reports whether there is such a host
+// to wait for. It is a last resort, since the new shelf is no successor until the stray has gone.
+func (s *search) besideStray(limits placement.Limits) (mv *Move, exists bool) {
 	need := s.need
 	known := s.strays.of[need.Shelf.Group]
 	if len(known) == 0 {

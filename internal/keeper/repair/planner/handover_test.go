@@ -51,7 +51,7 @@ func TestHealingWaitsForAHandoverOnlyWhenNoOtherHostIsFree(t *testing.T) {
 	if mv == nil || mv.Stray == nil {
 		t.Fatalf("a grace later, the move is %+v", mv)
 	}
-	if w.NoteHandover(mv); w.AwaitingHandover() != 0 {
+	if w.NoteBeside(mv); w.AwaitingHandover() != 0 {
 		t.Errorf("after the handover, %d wait", w.AwaitingHandover())
 	}
 }
@@ -73,7 +73,7 @@ func TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree(t *testing.T) {
 		}
 		note(40, 7)
 		w.hosts[1].Member, w.hosts[1].Reachable, w.hosts[2].Member, w.hosts[2].Reachable = true, true, false, false
-		w.NoteHandover(w.wantOneMoveTo(t, 25))
+		w.NoteBeside(w.wantOneMoveTo(t, 25))
 
 		w.hosts[1].Member, w.hosts[1].Reachable = false, false
 		for i := 26; i <= 40; i++ {

@@ -15,10 +15,12 @@ type history struct {
 	seen  time.Time // the last round that considered the need
 	moves []*Move   // under way, oldest first
 
+	behind int // how many lost shelves were waiting ahead of it, when it last found no host
+
 	loaded       bool // what the record says of earlier keepers' tries
 	holderAsked  bool
 	finishedBy   group.HostNum   // had finished the shelf when its move was interrupted; or Vacant
-	triedHosts   []group.HostNum // the last maxTried hosts that failed or were late
+	triedHosts   []group.HostNum // the last maxTried hosts that failed or were late, the latest last
 	failures     int             // moves that have failed in a row
 	lateFailures int             // those of them that were late, and of low risk
 	falseHoles   bool            // a host left a hole that the keeper could have filled
@@ -39,9 +41,8 @@ const maxTried = 64
 func (h *history) tried(num group.HostNum) bool { return slices.Contains(h.triedHosts, num) }
 
 func (h *history) addTried(num group.HostNum) {
-	if !h.tried(num) {
-		h.triedHosts = append(h.triedHosts[max(0, len(h.triedHosts)+1-maxTried):], num)
-	}
+	others := slices.DeleteFunc(h.triedHosts, func(old group.HostNum) bool { return old == num })
+	h.triedHosts = append(others[max(0, len(others)+1-maxTried):], num)
 }
 
 // shareTried begins a history with the hosts that earlier keepers have tried, and has further ones saved for the next.

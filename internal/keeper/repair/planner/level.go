@@ -90,7 +90,7 @@ func (s *Swarm) leavesEnough(taker *Host, rec *group.Record) bool {
 
 // mayGain reports whether a host has too few seats, and would be among the first to be drawn.
 func (h *Host) mayGain() bool {
-	return h.Surplus < 0 && h.helps() && !h.OutOfReach && !h.MostlyDown && !h.BanWaits && !h.Unwritable && !h.Shedding
+	return h.Surplus < 0 && h.helps() && !h.OutOfReach && !h.unsound() && !h.Unwritable && !h.Shedding
 }
 
 // needsNoWork reports whether a group has files, and each of its seats a sound shelf on a host that is fit to keep it.

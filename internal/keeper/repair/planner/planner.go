@@ -60,7 +60,7 @@ type Move struct {
 	Standby bool
 	// MayBeDone means that the host answers late and has been asked before, so its proof is worth asking for with the order.
 	MayBeDone bool
-	// Stray is another shelf of the group, which the host must hand over first.
+	// Stray is another shelf of the group, which the host may keep until the group is whole.
 	Stray *group.ShelfID
 	// Extra means that a step of the seat's clock began the move.
 	Extra bool
@@ -193,6 +193,11 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 	r := p.newRound(now, s)
 	rest = queue[:0]
 	var overdue []*history
+	wait := func(need seats.Need) {
+		if rest = append(rest, need); !need.Extant {
+			r.lostWaiting++
+		}
+	}
 	for i, need := range queue {
 		if r.exhausted() && len(r.inherited) == 0 {
 			rest = append(rest, queue[i:]...)
@@ -204,7 +209,8 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 		h := r.histories[need.Shelf]
 		budget := r.budgetFor(need, h)
 		if budget == nil && len(h.moves) == 0 {
-			h.seen, rest, r.lostWaiting = now, append(rest, need), r.lostWaiting || !need.Extant
+			h.seen = now
+			wait(need)
 			continue
 		}
 		h = r.historyOf(need)
@@ -220,7 +226,8 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 		r.shareTried(h, rec)
 		begun = cmp.Or(begun, r.formerHolder(h, rec))
 		if r.wantsFirst(h) && (budget == nil || !r.tryMove(h, rec, begun, false, budget)) {
-			rest, r.lostWaiting = append(rest, need), r.lostWaiting || !need.Extant
+			h.behind = r.lostWaiting
+			wait(need)
 		}
 		if h.owed > 0 && !r.extrasWait(h, rec) {
 			overdue = append(overdue, h)

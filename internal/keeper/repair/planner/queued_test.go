@@ -1,11 +1,8 @@
 package planner
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // queuedSeat has two lost shelves in a storm. Host 25 is rebuilding one, and host 26 is idle but slow. The other shelf has waited for a step.
@@ -56,11 +53,31 @@ func TestASeatInAStormsQueueDoesNotWaitForAHostThatIsLate(t *testing.T) {
 
 func TestASeatInAStormsQueueGoesToASlowHostBeforeItsDeadline(t *testing.T) {
 	w, first := queuedSeat(t)
-	late := errors.New("the seat has waited for a whole deadline, and a slow host is still idle")
-	for end := w.now.Add(time.Duration(w.deadline)); w.now.Before(end) && late != nil; w.wait(w.deadline.Beat()) {
+	for end := w.now.Add(time.Duration(w.deadline) - 2*w.deadline.Move()); w.now.Before(end); w.wait(w.deadline.Beat()) {
 		if first.keepOnCourse(w.now.Add(w.deadline.Grace())); len(w.dispatch()) > 0 {
-			late = nil
+			return
 		}
 	}
-	knownbug.Shows(t, "B5454", late)
+	t.Error("the seat has waited for nearly all of its deadline, and a slow host is still idle")
+}
+
+// B5454. The one quick host could rebuild about ninety of the shelves in time.
+func TestSlowHostsTakeTheEndOfAQueueThatWouldOutlastTheDeadline(t *testing.T) {
+	w := newWorld(35, 250)
+	w.storm, w.hosts[25].Spare = true, 1
+	for num := 26; num <= 35; num++ {
+		w.hosts[num].Slow = true
+	}
+	w.wantOneMoveTo(t, 25).keepOnCourse(w.now.Add(w.deadline.Grace()))
+	w.hosts[25].Spare = 0
+	w.wait(w.deadline.Move() + time.Second)
+	moves := w.dispatch()
+	if len(moves) != 10 {
+		t.Errorf("%d of ten slow hosts get a shelf", len(moves))
+	}
+	for _, mv := range moves {
+		if place := mv.Shelf.Group[0]; place < 80 {
+			t.Errorf("shelf %d of the queue does not wait for the quick host", place)
+		}
+	}
 }

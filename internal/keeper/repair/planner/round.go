@@ -22,7 +22,8 @@ type round struct {
 	budgets     budgets         // see misses.go
 	regions     map[string]int  // answering hosts by region; counted only in a storm
 	extras      int             // extra moves that are not late
-	lostWaiting bool            // a shelf that is not extant has found no host
+	lostWaiting int             // shelves that are not extant, and have found no host
+	someUnsound bool            // see [Host.unsound]
 	started     []*Move
 	// inherited holds the rebuilds that hosts are running on an earlier keeper's order.
 	inherited map[group.ShelfID]group.HostNum
@@ -37,7 +38,7 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 		if b.extra != nil && !b.extra.late(now) {
 			r.extras++
 		}
-		if !h.answering() {
+		if r.someUnsound = r.someUnsound || h.Member && h.unsound(); !h.answering() {
 			continue
 		}
 		if p.storm {
@@ -224,13 +225,13 @@ func (r *round) yieldsToLost(h *history) bool {
 // leavesHostsIdle reports whether an extant shelf must leave the last eighth of the hosts to a storm's lost shelves. Else all hosts
 // would begin long rebuilds just as those end, and one of them that then needed another host would have to wait.
 func (r *round) leavesHostsIdle(h *history) bool {
-	return r.storm && h.need.Extant && !h.need.Endangered && !h.asked && (r.lostMoves > 0 || r.lostWaiting) && r.idle < (r.idle+r.busy)/8
+	return r.storm && h.need.Extant && !h.need.Endangered && !h.asked && r.lostMoves+r.lostWaiting > 0 && r.idle < (r.idle+r.busy)/8
 }
 
 // followsLost reports whether an extant shelf that can wait no longer should still yield on the links. It does if a storm's
 // lost shelves have all begun. They then end sooner, and it ends no later, as the links have the same bytes to carry.
 func (r *round) followsLost(h *history) bool {
-	return r.storm && h.need.Extant && !h.need.Endangered && !h.asked && r.lostMoves > 0 && !r.lostWaiting
+	return r.storm && h.need.Extant && !h.need.Endangered && !h.asked && r.lostMoves > 0 && r.lostWaiting == 0
 }
 
 // awaitsHelpers reports whether a need should wait for others of its group. With

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
@@ -66,11 +67,12 @@ func (s *search) choose() *Move {
 func (s *search) chooseInTier() *Move {
 	need := s.need
 	// The holder fills its own holes. Another host is asked only after a step, and not if too few slots are left.
-	// Nor for holes in partial files, which other hosts may have added to make the holder fail, unless it says that it cannot write.
+	// Nor for holes in partial files, which other hosts may have added to make the holder fail, unless it cannot write or has earned a ban.
 	if need.Reason == seats.Holed && !s.holderAsked && s.holderCanRepair() {
 		return s.inPlace()
 	}
-	mayMove := need.Reason != seats.Holed || s.steps > 0 && need.Margin >= 0 && (!seats.OnlyPartialHoles(s.rec, need.Shelf.Index) || s.host(need.Holder).Unwritable)
+	holder := s.host(need.Holder)
+	mayMove := need.Reason != seats.Holed || s.steps > 0 && need.Margin >= 0 && (holder.Unwritable || holder.BanWaits || !seats.OnlyPartialHoles(s.rec, need.Shelf.Index))
 	for _, tried := range []bool{false, true} {
 		if tried && s.now.Before(s.retryTriedAt) {
 			break
@@ -187,18 +189,22 @@ func (s *search) mayComplete(h *Host) bool {
 	return !h.Shedding && !s.lacksRoom(h) && s.tier(h.Host) && s.maySeat(h.Num) && s.mayAsk(h.Num) && !s.strays.blocks(h.Num, s.need.Shelf)
 }
 
-// preferred reports whether a host is not slow, not in a failing region, not backed off, and not wanted for another seat.
+// preferred reports whether a host is well placed, and has lately been neither backed off nor slow to rebuild.
 func (s *search) preferred(h placement.Host) bool {
 	b := &s.rebuilders[h.Num]
-	return !s.host(h.Num).Slow && !b.slow && !s.inFailingRegion(h, s.need) && !s.now.Before(b.lastResortUntil) &&
-		!slices.ContainsFunc(s.rec.Faults, func(f group.Fault) bool {
-			return f.Index != s.need.Shelf.Index && s.rec.Seats[f.Index].Host == group.Vacant && slices.Contains(f.ExtraSources, h.Num)
-		})
+	return !b.slow && !s.now.Before(b.lastResortUntil) && s.wellPlaced(h)
+}
+
+// wellPlaced reports whether a host is not slow, not in a failing region, and not wanted for another seat.
+func (s *search) wellPlaced(h placement.Host) bool {
+	return !s.host(h.Num).Slow && !s.inFailingRegion(h, s.need) && !slices.ContainsFunc(s.rec.Faults, func(f group.Fault) bool {
+		return f.Index != s.need.Shelf.Index && s.rec.Seats[f.Index].Host == group.Vacant && slices.Contains(f.ExtraSources, h.Num)
+	})
 }
 
 // drawNewHost draws a host from those that have been tried, or from the rest. It takes the host that has begun,
-// then a standby, then a preferred host, then any that fits, then one that may have some of the shelf, then one that must first
-// hand a stray over, and loosens the placement limits until it finds one. If the best kind of host exists but
+// then a standby, then a preferred host, then any that fits, then one that may have some of the shelf, then one that has
+// a stray of the group, and loosens the placement limits until it finds one. If the best kind of host exists but
 // is busy, a first move waits, so that load alone does not worsen a group's placement. An extra move takes a
 // host in any region, and a worse kind too, unless the seat is only waiting its turn in a storm.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
@@ -216,7 +222,7 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	}
 	// Nearly every seat outwaits a step in a storm's queue. An extra move on a slow host would start its clock
 	// and not finish, and n-k hosts would then rebuild the shelf together, just as the storm's last shelves need the links.
-	queued := s.extra && s.storm && !s.asked
+	queued := s.extra && s.storm && !s.asked && s.queueIsQuickEnough()
 	for range n + 1 {
 		if resumable && limits.Admits(s.seated, s.host(s.begun).Host) {
 			return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false
@@ -237,7 +243,7 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 				return &Move{Need: need, To: h.Num, Limits: limits}, false
 			}
 		}
-		if mv, exists := s.afterHandover(limits); mv != nil || exists && !s.extra {
+		if mv, exists := s.besideStray(limits); mv != nil || exists && !s.extra {
 			return mv, true
 		}
 		if s.extra && limits.PerRegion < n {
@@ -262,17 +268,27 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	return nil, false
 }
 
+// queueIsQuickEnough reports whether a waiting shelf will be rebuilt by its deadline, if the moves under way keep their number
+// and their pace. Where only a few preferred hosts have room it will not, and slow hosts must take the end of the queue.
+func (s *search) queueIsQuickEnough() bool {
+	rebuilds := 2 + float64(s.behind/max(s.lostMoves, 1)) // in a row: one that is under way, those that wait ahead, and its own
+	takes := rebuilds * cmp.Or(s.speeds.median(), calmTurns) * float64(s.turn(s.need, s.rec))
+	due := s.deadlineOf(s.need)
+	if due.Before(s.since) { // It was late when this keeper first saw it, as every seat is after an outage.
+		due = s.since.Add(time.Duration(s.deadline))
+	}
+	return s.need.Extant || takes < float64(due.Sub(s.now)-2*s.deadline.Move()) // That leaves a slow host a step.
+}
+
 // mayAddNewcomer reports whether the limit on newcomers may be loosened. They may all have one owner, so an
-// older host that fits is waited for, unless it has earned a ban. An extra move waits only if newcomers could
-// else take the file away.
+// older host that fits is waited for. An extra move waits only if newcomers could else take the file away.
 func (s *search) mayAddNewcomer(limits placement.Limits, fits func(placement.Host) bool) bool {
 	n := s.rec.Code.N
 	if limits.Newcomers >= n || s.extra && limits.Newcomers < n-s.rec.Code.K {
 		return true
 	}
-	worthWaiting := func(h placement.Host) bool { return fits(h) && !s.host(h.Num).BanWaits }
 	limits.PerMachine, limits.PerRegion, limits.Newcomers = max(s.LimitsOf(s.rec.Code).PerMachine, placement.OneOwner(s.rec.Code)), n, 0
-	return !s.exists(limits, worthWaiting)
+	return !s.exists(limits, fits)
 }
 
 // exists reports whether the pool has a host of some kind, idle or busy. Each kind requires [search.hasRoom].

@@ -33,10 +33,11 @@ func (s *search) standby(limits placement.Limits) (mv *Move, wait bool) {
 	return nil, wait
 }
 
-// mayTakeBack reports whether a host is as good a place for the shelf as one that would be drawn first.
+// mayTakeBack reports whether a host is as good a place for the shelf as one that would be drawn first. How its rebuilds
+// have gone does not count, since it has nothing to fetch, and the absence that made it a standby fails those too.
 func (s *search) mayTakeBack(h *Host) bool {
 	if s.need.Reason == seats.Misplaced && h.Newcomer || s.tried(h.Num) {
 		return false
 	}
-	return h.answering() && !h.Unwritable && !h.BanWaits && s.mayComplete(h) && s.preferred(h.Host) && s.rebuilders[h.Num].mayResume(s.now)
+	return h.answering() && !h.Unwritable && !h.BanWaits && s.mayComplete(h) && s.wellPlaced(h.Host)
 }

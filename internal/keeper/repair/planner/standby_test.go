@@ -124,3 +124,18 @@ func TestTheStandbysOfOneHostTakeTurnsAndNoneIsRebuilt(t *testing.T) {
 		}
 	}
 }
+
+// B5016: the absence that made it a standby had also failed its rebuilds.
+func TestAStandbyIsAskedFirstThoughItsHostHasLatelyFailedRebuilds(t *testing.T) {
+	w := worldWithStandby(0)
+	w.rebuilders = make([]rebuilder, len(w.hosts))
+	for range 3 {
+		w.rebuilders[standbyHost].fail(w.now, w.deadline)
+		w.wait(w.deadline.Move())
+	}
+	w.wait(w.deadline.Grace())
+	w.groups = worldWithStandby(1).groups
+	if mv := w.wantOneMoveTo(t, standbyHost); !mv.Standby {
+		t.Errorf("the move is %+v", mv)
+	}
+}

@@ -114,7 +114,7 @@ func (s Swarm) hasReadySuccessor(rec *group.Record, index int) bool {
 }
 
 func (h *Host) maySucceed(rec *group.Record, index int) bool {
-	return h.Member && h.suits(rec.Code, index) && rec.IndexOf(h.Num) < 0
+	return h.Member && !h.BanWaits && h.suits(rec.Code, index) && rec.IndexOf(h.Num) < 0
 }
 
 // A tier is the hosts that one pass of a search may take, as far as invitations and addresses go.
@@ -123,11 +123,27 @@ type tier func(placement.Host) bool
 func anyHost(placement.Host) bool      { return true }
 func anyInvited(h placement.Host) bool { return !h.Guest }
 
-// tiers returns the tiers to search, the best first. Hosts that are out of reach come last, and get no good shelf.
+// tiers returns the tiers to search, the best first. Unsound hosts come last, and get no good shelf.
+func (s *search) tiers() []tier {
+	tiers := s.tiersByReach()
+	if !s.someUnsound {
+		return tiers
+	}
+	unsound := func(h placement.Host) bool { return s.host(h.Num).unsound() }
+	for i, t := range tiers {
+		tiers[i] = func(h placement.Host) bool { return t(h) && !unsound(h) }
+	}
+	if s.need.LacksSlots() {
+		tiers = append(tiers, unsound)
+	}
+	return tiers
+}
+
+// tiersByReach puts the hosts that are out of reach last, and gives them no good shelf.
 //
 // A repair that is held up takes them like any other. But if only hosts in reach have failed it, one that is not goes first:
 // the slots may lie where no host in reach can read them, and a draw among many of those would miss the deadline.
-func (s *search) tiers() []tier {
+func (s *search) tiersByReach() []tier {
 	tiers := s.tiersByInvitation()
 	outOfReachHost := func(num group.HostNum) bool { return s.host(num).OutOfReach }
 	if !s.SomeOutOfReach || s.heldUp() && slices.ContainsFunc(s.triedHosts, outOfReachHost) {
@@ -154,12 +170,16 @@ func (s *search) tiers() []tier {
 // after another that never finishes, so such a repair is no longer steered towards them.
 func (s *search) heldUp() bool { return s.overdue() && len(s.triedHosts) > 0 }
 
-// tiersByInvitation returns one tier for an open network.
+// tiersByInvitation returns one tier for an open network. In a repair that is held up, guests take turns with
+// the invited hosts that have failed it, since those that fail at once are always free.
 func (s *search) tiersByInvitation() []tier {
 	if !s.Closed {
 		return []tier{anyHost}
-	} else if s.heldUp() {
+	} else if s.heldUp() && s.host(s.triedHosts[len(s.triedHosts)-1]).Guest {
 		return []tier{anyInvited, anyHost}
+	} else if s.heldUp() {
+		untried := func(h placement.Host) bool { return !h.Guest && !s.tried(h.Num) }
+		return []tier{untried, func(h placement.Host) bool { return h.Guest }, anyInvited}
 	}
 	code, index := s.rec.Code, s.need.Shelf.Index
 	tiers := []tier{func(h placement.Host) bool { return h.MaySit(code, index) }}

@@ -91,6 +91,7 @@ func (h *Host) answering() bool { return h.Member && h.Reachable }
 func (h *Host) present() bool   { return h.Member || h.Reachable }
 func (h *Host) unheard() bool   { return h.Member && !h.Reachable && h.StatusCount == 0 } // since the keepers started
 func (h *Host) helps() bool     { return h.answering() && !h.Slow }
+func (h *Host) unsound() bool   { return h.BanWaits || h.MostlyDown } // so a shelf there is likely to be lost again
 
 // suits reports whether the host would be more than a stand-in in a seat.
 func (h *Host) suits(code erasure.Code, index int) bool {

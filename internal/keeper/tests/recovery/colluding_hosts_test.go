@@ -52,16 +52,16 @@ func TestAStoreDoesNotCountOnACopyThatHostsAddedDuringAWait(t *testing.T) {
 	})
 }
 
-// withhold has the first k holders of a group refuse other hosts the file at an offset.
+// withhold has the first k holders of a group refuse other hosts the file at an offset, but for any accomplices.
 // Unless they vouch for each other, they lose their own seats.
-func withhold(s *rig.Swarm, holders []*rig.Node, offset int64, vouch bool) {
+func withhold(s *rig.Swarm, holders []*rig.Node, offset int64, vouch bool, accomplices ...*rig.Node) {
 	for _, h := range holders[:s.Code.K] {
 		f := s.PutFrontOn(h)
 		if vouch {
 			f.ReportReads(api.Served)
 		}
 		api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
-			byHost := slices.ContainsFunc(s.Hosts, func(h *rig.Node) bool { return h.Self.ID() == from.ID })
+			byHost := slices.ContainsFunc(s.Hosts, func(h *rig.Node) bool { return h.Self.ID() == from.ID && !slices.Contains(accomplices, h) })
 			for i, span := range req.Spans {
 				if byHost && span.Offset == offset {
 					req.Spans[i].Root = [8]byte{} // so that the real host finds nothing
@@ -91,34 +91,48 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 	})
 	simtest.RunNamed(t, "they do not", func(t *testing.T) {
 		s, honest, holders := start(t, false)
-		for end := time.Now().Add(5 * time.Duration(s.Deadline)); time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
-			if !slices.Equal(s.AwaitWhole(honest)[s.Code.K:], holders[s.Code.K:]) {
-				t.Fatal("an honest host has lost its seat")
-			}
-		}
+		s.Must(honestHoldersStay(s, honest, holders))
 	})
+}
+
+// robAfterALostCatalog has k holders withhold a file of their own, which a lost catalog lists.
+func robAfterALostCatalog(t *testing.T, freeHostsCollude bool) error {
+	const offset = 1 << 20
+	s := rig.NewSwarm(t)
+	honest := s.Put(1000)
+	holders, id := s.AwaitWhole(honest), s.ShelfOf(honest, 0).Group
+	s.Keeper.Stop()
+	s.Plant(s.NewFile(1000), id, offset, holders)
+	if freeHostsCollude {
+		withhold(s, holders, offset, true, s.SpareHosts(holders)...)
+	} else {
+		withhold(s, holders, offset, false)
+	}
+	s.LoseCatalog()
+	s.AwaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
+	return honestHoldersStay(s, honest, holders)
+}
+
+// honestHoldersStay fails if any but the first k holders of a file loses its seat within five deadlines.
+func honestHoldersStay(s *rig.Swarm, f rig.File, holders []*rig.Node) error {
+	for end := time.Now().Add(5 * time.Duration(s.Deadline)); time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
+		if !slices.Equal(s.AwaitWhole(f)[s.Code.K:], holders[s.Code.K:]) {
+			return errors.New("an honest host has lost its seat")
+		}
+	}
+	return nil
 }
 
 func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const offset = 1 << 20
-		s := rig.NewSwarm(t)
-		honest := s.Put(1000)
-		holders, id := s.AwaitWhole(honest), s.ShelfOf(honest, 0).Group
-		s.Keeper.Stop()
-		s.Plant(s.NewFile(1000), id, offset, holders)
-		withhold(s, holders, offset, false)
-		s.LoseCatalog()
-		s.AwaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
-
-		var robbed error
-		for end := time.Now().Add(5 * time.Duration(s.Deadline)); robbed == nil && time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
-			if !slices.Equal(s.AwaitWhole(honest)[s.Code.K:], holders[s.Code.K:]) {
-				robbed = errors.New("an honest host has lost its seat")
-			}
+		if err := robAfterALostCatalog(t, false); err != nil {
+			t.Error(err)
 		}
-		knownbug.Shows(t, "B731", robbed)
 	})
+}
+
+func TestHostsCannotGiveASeatToAnAccompliceWithAFileThatTheyAddAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B731", robAfterALostCatalog(t, true)) })
 }
 
 func TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound(t *testing.T) {

@@ -1,13 +1,9 @@
 package recovery_test
 
 import (
-	"errors"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -27,13 +23,6 @@ func TestAFileThatIsListedAfterARestoreAndCannotBeRebuiltCostsNoSeat(t *testing.
 		restore()
 		s.Start(s.Keeper)
 		s.AwaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 3 })
-
-		var robbed error
-		for end := time.Now().Add(5 * time.Duration(s.Deadline)); robbed == nil && time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
-			if !slices.Equal(s.AwaitWhole(honest)[s.Code.K:], holders[s.Code.K:]) {
-				robbed = errors.New("an honest host has lost its seat")
-			}
-		}
-		knownbug.Shows(t, "B2845", robbed)
+		s.Must(honestHoldersStay(s, honest, holders))
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 // The host that comes back still has its old shelf, which is not handed over while
 // the group lacks a seat. And it is the only one that could take that seat.
-func TestTheLastFreeHostHandsItsOldShelfOverToTakeALostSeat(t *testing.T) {
+func TestTheLastFreeHostTakesALostSeatAndThenHandsItsOldShelfOver(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := rig.NewSwarm(t)
 		f := s.Put(3 << 20)
@@ -29,9 +29,10 @@ func TestTheLastFreeHostHandsItsOldShelfOverToTakeALostSeat(t *testing.T) {
 		}
 		s.Await("a seat to be lost", func() bool { return s.Standing(holders[1]) == api.Gone })
 		s.Start(away)
-		if got := s.AwaitWhole(f, holders[1]); got[1] != away || len(s.ShelvesOn(away)) != 1 {
-			t.Errorf("the seat is %v's, and the host that came back has %v", got[1].Peer(), s.ShelvesOn(away))
+		if got := s.AwaitWhole(f, holders[1]); got[1] != away {
+			t.Errorf("the seat is %v's", got[1].Peer())
 		}
+		s.Await("the old shelf to be handed over", func() bool { return len(s.ShelvesOn(away)) == 1 })
 		s.AwaitFile(f)
 	})
 }

@@ -1,7 +1,6 @@
 package trash_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -44,10 +43,10 @@ func TestNoShelfIsHandedOverWhileItsGroupLacksSeats(t *testing.T) {
 		s.Await("two holders to be gone", func() bool { return s.Standing(dead[0]) == api.Gone && s.Standing(dead[1]) == api.Gone })
 		s.Start(stray)
 		time.Sleep(time.Duration(s.Deadline))
-		var early error
 		if len(s.FilesOn(stray, ".trash")) > 0 {
-			early = errors.New("a shelf has gone to the trash, though three hosts cannot make the group whole")
+			t.Error("a shelf has gone to the trash, though three hosts cannot make the group whole")
+		} else if got := s.ShelvesOn(stray); len(got) != 2 {
+			t.Errorf("the host has %v, and not a lost seat's shelf beside its old one", got)
 		}
-		knownbug.Shows(t, "B5016", early)
 	})
 }
