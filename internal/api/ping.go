@@ -83,6 +83,8 @@ type PingReply struct {
 	NoTally bool       `cbor:"22,keyasint,omitempty"` // it is new, or has lost the file that had its mark
 	// Unwritable means that it can make no file, though its disk is not full.
 	Unwritable bool `cbor:"64,keyasint,omitempty"`
+	// ReadersWait means that its upload is full, and that readers are queued for a turn.
+	ReadersWait bool `cbor:"120,keyasint,omitempty"`
 	// DiskID is the same for the hosts of one machine that lie on one disk, and FreeOnDisk is what they could take together.
 	DiskID     uint32 `cbor:"35,keyasint,omitempty"`
 	FreeOnDisk int64  `cbor:"36,keyasint,omitempty"`

@@ -64,7 +64,7 @@ func (h *Host) pingReply() api.PingReply {
 	if v.Free, _ = h.room(); h.cfg.DiskID != 0 {
 		v.DiskID, v.FreeOnDisk = h.cfg.DiskID, h.store.FreeOnDisk()
 	}
-	v.Unwritable = h.writes.failing.Load()
+	v.Unwritable, v.ReadersWait = h.writes.failing.Load(), h.readersWait()
 	v.Version, v.Roster = api.ThisVersion(), h.roster.latest(h.cfg.Self.Trust())
 	v.Up, v.Down = h.link.Rates()
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()
@@ -173,3 +173,9 @@ func (h *Host) pingProbe(ctx context.Context, _ rpc.Caller, req api.PingProbeReq
 }
 
 func echo(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, nil }
+
+// readersWait is [api.PingReply.ReadersWait]. A queue alone would not do, since one idle caller can make that.
+func (h *Host) readersWait() bool {
+	busy, _ := h.link.Busy()
+	return busy > fullShare && h.server.Waiting(rpc.Queue{Class: rpc.Read})+h.server.Waiting(rpc.Queue{Class: rpc.Read, Short: true}) > 0
+}

@@ -72,3 +72,23 @@ func (s *Service) rebuildsLack(num group.HostNum, sources func(erasure.Code) int
 		return v.Rebuilding(rec.ID) && v.Swarm.QuickSources(rec) < sources(rec.Code)
 	})
 }
+
+// servesCrowd reports whether a host's readers queue because a file of its own is in more demand than its group can meet. A test read
+// waits like any other, so it shows nothing then, and the crowd would follow the seat to its next host.
+//
+// The host's word is not enough, or it could plead a queue and starve its readers. But readers leave a queue while k other hosts
+// have none. So in a true crowd over n−k hosts of the group say so or are away, and one of those is honest, or liars have the group already.
+func (s *Service) servesCrowd(num group.HostNum) bool {
+	v := s.View()
+	return v.Host(num).Status.ReadersWait && slices.ContainsFunc(s.Catalog.RecordsOf(num), func(rec *group.Record) bool {
+		var free, queued int
+		for _, seat := range rec.Seats {
+			if h := v.Host(seat.Host); h.Reachable() && h.Status.ReadersWait {
+				queued++
+			} else if h.Reachable() {
+				free++
+			}
+		}
+		return free < rec.Code.K && queued >= rec.Code.K
+	})
+}

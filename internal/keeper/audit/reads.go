@@ -27,9 +27,9 @@ type finding struct {
 }
 
 // judgeRead goes by what [Service.read] finds. Wrong bytes always
-// count, and withheld ones only if the keeper was fit to judge.
+// count, and withheld ones only if the keeper was fit to judge, and no crowd was ahead of it.
 func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) finding {
-	loaded, filled := s.readsAreLoaded(host.Num), s.load.RepairsFill(host.Num)
+	loaded, filled, crowd := s.readsAreLoaded(host.Num), s.load.RepairsFill(host.Num), s.servesCrowd(host.Num)
 	before := s.uptimeOf(host.Num)
 	if !before.answering && !before.present {
 		return finding{outcome: judge.Void} // Package members judges silence.
@@ -37,7 +37,7 @@ func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.Read
 	found := s.readUntilServed(ctx, host, req)
 	after := s.uptimeOf(host.Num)
 	unfit, absent, slack := after.unfit-before.unfit, after.absent-before.absent, s.Deadline.ProbeSlack()
-	if after.monitor != before.monitor || unfit > slack || ctx.Err() != nil {
+	if after.monitor != before.monitor || unfit > slack || ctx.Err() != nil || crowd || s.servesCrowd(host.Num) {
 		if found.unserved = 0; found.outcome == judge.Stalled {
 			return finding{outcome: judge.Void}
 		}
@@ -72,9 +72,9 @@ func (s *Service) judgeReadSaving(ctx context.Context, host catalog.Host, c cata
 			return finding{outcome: judge.Void}
 		case <-beat.C:
 		}
-		wait, overdue := before, group.Overdue(0)
+		wait, overdue, crowd := before, group.Overdue(0), s.servesCrowd(host.Num)
 		ours := w.WithHistory(func(history *judge.Host, now judge.Time) {
-			if headway.Made() {
+			if headway.Made() || crowd {
 				timer = history.Open(now)
 			}
 			wait, overdue = history.Unanswered(now, timer, before)

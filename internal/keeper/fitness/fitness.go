@@ -39,7 +39,7 @@ func (s *Service) problem(v *view.View) string {
 	case workErr != nil:
 		return fmt.Sprintf("most of its challenges and moves fail (%v)", workErr)
 	case s.load.Lag() > s.Deadline.Grace() && s.othersHaveRoom(v):
-		return "it is far behind on proofs, and may be short of processor"
+		return node.FarBehind
 	}
 	return ""
 }

@@ -241,7 +241,7 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	}
 	if g.chosen {
 		rec.ChosenBy, g.noGuests = new(t.operator), w.noGuests
-	} else {
+	} else if !w.insist {
 		w = w.withoutAvoid()
 	}
 	d := &s.table
@@ -251,7 +251,13 @@ func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constrain
 	if err != nil {
 		err = s.Unavailable()
 	} else if failed := s.openShelves(ctx, g, w, rec, indexes(len(hosts)), s.Deadline.QuickCallTimeout()); failed != nil {
-		if rec, err = s.replaceHosts(ctx, g, w, failed, nil); err != nil {
+		var chosenBy *identity.ID
+		if !w.avoidsNobody() { // The operator insists, so the replacements are its choice, even if the first draw was not.
+			d.mu.Lock()
+			g.chosen, g.operator, g.noGuests, chosenBy = true, t.operator, w.noGuests, new(t.operator)
+			d.mu.Unlock()
+		}
+		if rec, err = s.replaceHosts(ctx, g, w, failed, chosenBy); err != nil {
 			s.drawLast(g.refused)
 		}
 	}

@@ -17,6 +17,7 @@ type Fitness struct {
 	unfit     bool
 	recovered time.Duration // real; when it was last found fit again
 	restUntil time.Duration // real
+	lagRest   time.Duration // the length of the last rest for lag
 }
 
 // NewFitness returns the fitness of a keeper that has not failed yet.
@@ -39,6 +40,16 @@ func (f *Fitness) Observe(now, elapsed time.Duration, failing bool) {
 	case f.unfit && f.balance == 0 && now >= f.restUntil:
 		f.unfit, f.recovered = false, now
 	}
+}
+
+// RestForLag keeps an unfit keeper from its work for a deadline, or for twice as long as the last time, up to a day. With no hosts
+// it has no lag, so nothing shows that it is any quicker, and each try leaves its share of the proofs overdue again.
+func (f *Fitness) RestForLag(now time.Duration) {
+	if now-f.recovered > f.deadline.Day() {
+		f.lagRest = 0
+	}
+	f.lagRest = min(max(2*f.lagRest, time.Duration(f.deadline)), f.deadline.Day())
+	f.restUntil = now + f.lagRest
 }
 
 // Unfit reports whether the keeper should leave its work to others.

@@ -316,7 +316,7 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	w.boot, h.statusAt, p.Replies = reply.Boot, sent, p.Replies+1
 	p.Free, p.Up, p.Down, p.Crowded = max(0, reply.Free), plausible(reply.Up), plausible(reply.Down), reply.Crowded
 	p.Unwritable, p.DiskID, p.FreeOnDisk = reply.Unwritable, reply.DiskID, max(0, reply.FreeOnDisk)
-	p.Disk, p.Shed = max(0, reply.Disk), reply.Shed
+	p.Disk, p.Shed, p.ReadersWait = max(0, reply.Disk), reply.Shed, reply.ReadersWait
 	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
 	p.Version = reply.Version.Sanitized()
 	p.Trashed = min(max(0, reply.Trashed), maxTrashed)

@@ -171,6 +171,9 @@ func (h *Health) WorkError() error {
 // ShortOfProcessor is the reason given for a keeper whose ticks are late.
 const ShortOfProcessor = "it is paused, or short of processor"
 
+// FarBehind is the problem of a keeper whose challenges are over a grace late.
+const FarBehind = "it is far behind on proofs, and may be short of processor"
+
 // Observe records a tick, and what was wrong at it, if anything. A tick that is
 // later than maxGap is a problem in itself.
 func (h *Health) Observe(now, maxGap time.Duration, problem string) {
@@ -181,6 +184,9 @@ func (h *Health) Observe(now, maxGap time.Duration, problem string) {
 		problem, h.lateAt = ShortOfProcessor, time.Now()
 	}
 	if h.judge.Observe(now, elapsed, problem != ""); h.judge.Unfit() {
+		if h.why == "" && problem == FarBehind {
+			h.judge.RestForLag(now)
+		}
 		h.why = cmp.Or(h.why, problem) // The first, as a new text is a write to the catalog.
 	} else {
 		h.why = ""

@@ -45,3 +45,25 @@ func TestOnlyAKeepersOwnFailuresCountAgainstIt(t *testing.T) {
 		})
 	}
 }
+
+// B5453. It falls behind only while it has hosts, and that takes it over a deadline.
+func TestAKeeperThatWasFarBehindRestsForLongerEachTime(t *testing.T) {
+	const d = settings.DefaultDeadline
+	var h Health
+	h.init(d)
+	now := time.Hour
+	spend := func(span time.Duration, problem string) {
+		for end := now + span; now < end; now += time.Second {
+			h.Observe(now, time.Minute, problem)
+		}
+	}
+	for _, c := range []struct{ worked, deadlines time.Duration }{{3, 1}, {3, 2}, {3, 4}, {50, 1}} {
+		spend(c.worked*time.Duration(d), "")
+		spend(d.Grace()/2, FarBehind)
+		if spend(c.deadlines*time.Duration(d)-time.Minute, ""); h.UnfitReason() != FarBehind {
+			t.Fatalf("it has not rested for %d deadlines", c.deadlines)
+		} else if spend(2*time.Minute, ""); h.UnfitReason() != "" {
+			t.Fatalf("it still rests after %d deadlines", c.deadlines)
+		}
+	}
+}

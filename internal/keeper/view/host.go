@@ -43,6 +43,7 @@ type Status struct {
 	Spare        int             `cbor:"12,keyasint,omitempty"`
 	Crowded      bool            `cbor:"13,keyasint,omitempty"`
 	Unwritable   bool            `cbor:"64,keyasint,omitempty"`
+	ReadersWait  bool            `cbor:"120,keyasint,omitempty"`
 	Shed         group.Cut       `cbor:"14,keyasint,omitempty"`
 	Trashed      int             `cbor:"15,keyasint,omitempty"` // shelves that it has dropped within a day
 	Building     []group.ShelfID `cbor:"16,keyasint,omitempty"` // by its own word

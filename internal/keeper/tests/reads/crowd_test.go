@@ -8,9 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -39,6 +40,29 @@ func TestACrowdOfReadersCostsNoHonestHostItsSeat(t *testing.T) {
 		}
 		cancel()
 		crowd.Wait()
-		knownbug.Shows(t, "B5013", robbed)
+		s.Must(robbed)
+	})
+}
+
+// They are as many as the file can spare, and never begin a reply.
+func TestHostsThatPleadAQueueAndStarveTheirReadersLoseTheirSeats(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := rig.StoreIn(rig.NewSwarmWith(t, settings.Deadline(2*time.Minute)))
+		starvers := s.Holders[s.Code.K:]
+		for _, h := range starvers {
+			f := s.PutFrontOn(h)
+			f.OnPing(func(_ context.Context, _ rpc.Caller, reply *api.PingReply) error {
+				reply.ReadersWait = true
+				return nil
+			})
+			f.OnRead(func(ctx context.Context, _ rpc.Caller) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+		}
+		time.Sleep(time.Duration(s.Deadline))
+		if !s.IsWholeWithout(s.F, starvers...) {
+			t.Error("a starver still has its seat after a deadline")
+		}
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -36,6 +35,6 @@ func TestAHostThatAStoreAvoidsDoesNotReplaceOneThatRefusesItsShelf(t *testing.T)
 		s.Must(offerNewFiles(10))
 		s.RefuseShelves(s.Hosts[1])
 		s.AwaitGoodHosts()
-		knownbug.Shows(t, "B3975", offerNewFiles(500))
+		s.Must(offerNewFiles(60))
 	})
 }
