@@ -1,6 +1,6 @@
 # B4040: `host leave` asks for more hosts when only an invited one would do, and the admin is not told
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 In [a newcomer's week](../a-newcomers-week.md), with 2 of 6. An invited host left while five other invited hosts and two guests were good. Its last shelf was of a group that had all five.
@@ -10,8 +10,8 @@ Meanwhile `status` showed 0 shelves moving, and no warning of the leave.
 ## Cause
 `lacksSuccessors` in `keeper/report` gives one answer for too few hosts and for too few invited ones. Only the leaving host's account has it.
 
-## Tests
-Expected failure: `TestStatusWarnsOfALeaveThatWaitsForAnInvitedHost` in `internal/keeper/tests/status`.
+## Fix
+`status` counts the good shelves that are to move and that no host may take, and says whether the hosts to add must be invited, or on the smaller side. `host leave` says that it may need invited hosts, and to ask the admin.
 
-## Known issue
-In a small network a leave can wait until the admin invites another host. No slot is lost while the host runs.
+## Tests
+`TestStatusWarnsOfALeaveThatWaitsForAnInvitedHost` in `internal/keeper/tests/status` was the expected failure. It now also sees the leave and the warning end once a host is invited.

@@ -37,6 +37,13 @@ No fix was built. These were argued:
 | Have the host challenge the seat's holder first | The same key names the holder, which can be the thief's own host. It may be sound with more evidence, but is no small change |
 | A larger reserve | It only adds days, and each costs about 0.35 of what is held |
 
+## Why the rest may be a limit
+Every outage of over a grace must be repaired (P4), and leaves a second copy, whichever keeps the seat. Disks are finite, so some copies must go while the keeper is down.
+A host may not remove one whose seat lacks its slots (P239), and only a keeper can tell it who holds that seat now. With one keeper answering, it hears the same if the other has died as if a thief has the first one's key and has silenced it.
+So it must either take one keeper's word for a deletion that cannot be undone, or wait. It waits, since a late repair can still be made, and `status` names the keeper that is down from the first minute.
+
+The only way out is evidence that the host checks itself: a second handover, from the trash, to an invited holder. That needs new calls, and would not help in an open network, where the thief's hosts can pass it.
+
 ## Cost
 Where disks are the limit a network holds 35% less. The design entry has the rest.
 

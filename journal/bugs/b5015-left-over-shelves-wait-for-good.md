@@ -1,6 +1,6 @@
 # B5015: with sides, `host leave` can wait for good after `untrash`, or on a side with few hosts, and `status` does not warn
 
-Status: open. Effect: requests.
+Status: fixed.
 
 ## How it showed
 Models that tested the admin's and the volunteers' commands found three cases on real processes, at 2 of 6 (P234, P286). In each `host leave` fails, and in the first two `purge` finds nothing to free.
@@ -13,10 +13,16 @@ Models that tested the admin's and the volunteers' commands found three cases on
 2. Hosts of different sides get each other's old seats, and each waits for the other. `undoRing` (`keeper/repair/ring.go`) would give the seats back, but the sides forbid that.
 3. The side's only other host has a guest's seat in the same group, which it never leaves ([B825](b825-an-invited-host-in-a-guests-seat.md)).
 
-No rule of `status` looks at shelves that stay left over. No fix has been tried.
+No rule of `status` looked at shelves that stay left over.
+
+## Fix
+1. `untrash` asks for no draw that only the holder could win.
+2. A ring that the sides forbid to undo has one of its seats drawn again, for a host with no stray (`breakRing`). If there is no such host, `status` says that the shelf waits for a handover.
+3. This case is B825 itself, and its entry has it now. `status` warns of such a leave ([B4040](b4040-a-leave-waits-for-an-invited-host-unsaid.md)).
+
+## Cost
+One more move for each ring.
 
 ## Tests
-Expected failure, for the first case: `TestShelvesThatUntrashBringsBackGoAgainOnATightSide` in `internal/keeper/tests/trash`.
-
-## Known issue
-No file is at risk while the host runs. Add a host to the side. In the second case, all such shelves went within seconds if `invitation sides --none` came first.
+In `internal/keeper/tests/trash`, `TestShelvesThatUntrashBringsBackGoAgainOnATightSide` was the expected failure, and `TestShelvesThatUntrashBringsBackGoAgainAfterTheSidesWereSwapped` has the second case.
+On real processes the first two cases held, in one run each. In the third the host still cannot leave.

@@ -1,6 +1,6 @@
 # B5016: a host that returns can be told to trash its old shelf while that file has no slots to spare
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Models that tested the core on real processes, and read the simulator's seeds, found four cases in which a seat is given or taken against a rule. None lost a file.
@@ -16,10 +16,16 @@ Models that tested the core on real processes, and read the simulator's seeds, f
 3. The planner does not ask whether a ban waits, for a seat that lacks no slot.
 4. The two seats move one at a time, in either order.
 
-No fix has been tried.
+## Fix
+1. No host makes way any more. It rebuilds the lost seat beside its stray, which is handed over once the group is whole. That removed the one handover that did not check its group.
+2. A standby is asked first however its host's rebuilds have gone, since the absence that made it one fails those too. A test of the planner shows that this passed one over. The four real cases left no record, so another cause is not ruled out.
+3. See B3978.
+4. This breaks no promise, and is unchanged. Between the two moves the group still has a host that stands in for another side, which is the scope of P93. The side that has k−1 seats still has its kth slot, on the old shelf or in the trash.
+
+## Cost
+1. Until the group is whole, such a host has two shelves of it. Only one has a seat.
+2. A host that stalls as a standby now costs each of its seats 90 s, and not only the first few.
 
 ## Tests
-Expected failure, for the first case: `TestNoShelfIsHandedOverWhileItsGroupLacksSeats` in `internal/keeper/tests/trash`.
-
-## Known issue
-The first case needs a network with no other free host. Keep some more hosts than a file has slots.
+`TestNoShelfIsHandedOverWhileItsGroupLacksSeats` in `internal/keeper/tests/trash` was the expected failure, and the first case held on real processes, in one run.
+`TestAStandbyIsAskedFirstThoughItsHostHasLatelyFailedRebuilds` in the planner has the second.

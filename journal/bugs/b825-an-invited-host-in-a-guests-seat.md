@@ -21,3 +21,4 @@ It was not kept. It still takes a seat from an honest host, which `not-robbed` a
 
 ## Known issue
 In a closed network with fewer than n invited hosts, `status` may go on warning that guests stand in, though each group has enough invited hosts. Storing a file of such a group again makes a second copy. Add an invited host. With sides, the same goes for a side that has few more hosts than seats.
+For the same reason `host leave` waits if the only host that could follow has a guest's seat in the group. `status` warns of that.

@@ -59,7 +59,7 @@ func (r *Report) warnings() (all []string) {
 	if a := r.Account; a != nil && a.Standing != api.Banned {
 		warn(a.Lies > 0, "it has given wrong bytes %s lately, and is banned at %d. Faulty memory does that: test it, and run `holdfast inspect --dir %s`", count(a.Lies, "time", "times"), a.BanAt, r.Dir)
 		warn(a.FailedReads > 0 && a.FailedReads < a.DismissAt, "it has failed its readers %s lately, and loses its shelves at %d, or sooner if it keeps failing. Set --up to what the link truly gives", count(a.FailedReads, "time", "times"), a.DismissAt)
-		warn(a.NoSuccessors && a.Seats > 0, "too few other hosts are there to take its shelves. Keep it running until more join")
+		warn(a.NoSuccessors && a.Seats > 0, "too few other hosts may take its shelves. Keep it running until more join. If some have, ask the admin, as it may need invited ones")
 	}
 	if s := r.Running; s != nil {
 		warn(s.Problem != "", "%s. What to do: %s", s.Problem, s.Advice)

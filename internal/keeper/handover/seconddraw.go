@@ -25,10 +25,10 @@ func (s *Service) drawAgain(ctx context.Context, stray Stray, rec *group.Record)
 	})
 }
 
-// callOffSecondDraw leaves a seat where it is, now that the leaving host has got through to its holder.
+// callOffSecondDraw leaves a seat where it is, now that a stray's host has got through to its holder.
 func (s *Service) callOffSecondDraw(ctx context.Context, stray Stray, rec *group.Record) {
-	if index := stray.Label.Shelf.Index; isLeaving(stray) && rec.SecondDraws.Due.Has(index) {
-		s.amendSeat(ctx, rec, index, "a leaving host has reached its successor, so the seat stays", func(rec *group.Record) { rec.SecondDraws.Due.Remove(index) })
+	if index := stray.Label.Shelf.Index; rec.SecondDraws.Due.Has(index) {
+		s.amendSeat(ctx, rec, index, "a host has reached its successor, so the seat stays", func(rec *group.Record) { rec.SecondDraws.Due.Remove(index) })
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
@@ -91,7 +92,7 @@ func (s *Service) undoRing(ctx context.Context, rec *group.Record, ring []int) e
 		index := ring[(i+1)%len(ring)]
 		to, _ := s.Catalog.Host(rec.Seats[from].Host)
 		if !s.View().Host(to.Num).MaySit(rec.Code, index) {
-			return nil // The strays stay, which costs only space.
+			return s.breakRing(ctx, rec, ring)
 		}
 		need := seats.Need{Shelf: group.ShelfID{Group: rec.ID, Index: index}, Holder: rec.Seats[index].Host, Reason: seats.Departing}
 		moves = append(moves, &move{Move: &planner.Move{Need: need, To: to.Num, Limit: time.Duration(s.Deadline)}, to: to, inRing: true})
@@ -113,6 +114,17 @@ func (s *Service) undoRing(ctx context.Context, rec *group.Record, ring []int) e
 		built = append(built, shelf)
 	}
 	return s.rotate(ctx, rec, moves, built)
+}
+
+// breakRing has one more of a ring's seats drawn again, where the sides forbid its hosts to change places.
+// Such a seat goes only to a host with no stray, which is a successor at once.
+func (s *Service) breakRing(ctx context.Context, rec *group.Record, ring []int) error {
+	at := slices.IndexFunc(ring, func(index int) bool { return !rec.SecondDraws.Due.Has(index) })
+	if at < 0 {
+		return nil
+	}
+	held, _ := groups.HoldingOf(rec, rec.Seats[ring[at]].Host)
+	return s.groups.Amend(ctx, held, func(rec *group.Record) { rec.SecondDraws.Due.Add(ring[at]) })
 }
 
 // rotate is [Service.swap] for all the moves of a ring. Placement is not checked, since the group keeps its hosts.

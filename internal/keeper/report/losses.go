@@ -14,7 +14,7 @@ import (
 // countLosses reads only the groups that have needs, and keeps none of those: a storm has over a million.
 func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	copies, unreadable, undated := s.repair.NewCopySearch(), 0, 0
-	inherited, watchedFor := 0, s.WatchedFor()
+	inherited, stranded, watchedFor := 0, 0, s.WatchedFor()
 	shelvesSince := map[int64]int{} // by the date of their loss, which all of a host's share
 	var leftMS int64                // the oldest of those that is only when a holder left
 	for rec, needs := range s.repair.Needs(v) {
@@ -31,6 +31,9 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 				r.SlotsLost += files
 			} else if holes > 0 && !v.Host(need.Holder).Status.Unrecorded.Gone { // else all its slots are counted later
 				r.SlotsLost += holes
+			}
+			if need.Reason == seats.Departing && !v.Swarm.HasSuccessor(rec, need.Shelf.Index) {
+				stranded++
 			}
 			if need.Reason == seats.Departing || files <= 0 || allReplaced {
 				continue
@@ -58,6 +61,7 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	if !s.RepairsWait(v) { // Until then most seats only seem lost, and there is a warning of the wait.
 		warnOfLosses(r, unreadable, undated, inherited)
 		s.warnOfEarlierLoss(r, leftMS)
+		warnOfStranded(v, r, stranded)
 	}
 	for h := range v.All() {
 		s.countUnwritten(h, r)

@@ -128,3 +128,16 @@ func (s *Service) reportLostLists(v *view.View, r *api.SwarmReport) {
 			"Bring back one host of each, or run `holdfast end-wait --yes` to give them up, and not_found with them", lost))
 	}
 }
+
+// warnOfStranded warns of good shelves that are to move, and that no host may take.
+func warnOfStranded(v *view.View, r *api.SwarmReport, shelves int) {
+	advice := "Add hosts"
+	if v.Sides > 0 {
+		advice += " with a private invitation, on the smaller side"
+	} else if v.Closed {
+		advice += " with a private invitation"
+	}
+	if shelves > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d shelves cannot move, as from a host that is leaving, since every host that may take one has a seat in its group already. %s", shelves, advice))
+	}
+}

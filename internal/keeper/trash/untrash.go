@@ -81,14 +81,15 @@ type awaitedInventory struct {
 	host  group.HostNum
 }
 
-// redraw has the seats drawn anew for which a host has old shelves: see [seats.Redraw].
+// redraw has the seats drawn anew for which a host has old shelves: see [seats.Redraw]. A draw that
+// only the holder could win is left out, since the old shelf would wait for it for good.
 func (s *Service) redraw(ctx context.Context, order catalog.Untrash, host group.HostNum) error {
 	if _, err := order.Signed.Open(s.Self.Trust()); err != nil {
 		return err // A stolen key has written it.
 	}
 	name := order.Name() // which has voided the rows of absent shelves
 	return task.EachOf(slices.SortedFunc(maps.Keys(s.Catalog.SparesOn(host)), group.ShelfID.Compare), recovery.ShelvesAtOnce, func(shelf group.ShelfID) error {
-		if rec, known := s.Catalog.Group(shelf.Group); !known || !seats.WantsRedraw(rec, name, shelf.Index, host) {
+		if rec, known := s.Catalog.Group(shelf.Group); !known || !seats.WantsRedraw(rec, name, shelf.Index, host) || !s.View().Swarm.HasRival(rec, shelf.Index) {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())

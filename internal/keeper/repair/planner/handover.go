@@ -105,6 +105,9 @@ func (s *search) besideStray(limits placement.Limits) (mv *Move, exists bool) {
 		return nil, false
 	} else if need.Reason == seats.AtRisk || need.Reason == seats.Misplaced {
 		return nil, true // nothing is lost yet, so the handover can wait its turn
+	} else if need.Reason == seats.Departing && s.rec.SecondDraws.Due.Has(need.Shelf.Index) {
+		s.strays.waiting[need.Shelf] = true
+		return nil, true // The seat moves only to have a holder that can be a successor.
 	} else if need.Reason != seats.Departing {
 		s.strays.waiting[need.Shelf] = true
 	}

@@ -108,6 +108,11 @@ func (s Swarm) HasSuccessor(rec *group.Record, index int) bool {
 	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.maySucceed(rec, index) })
 }
 
+// HasRival is [Swarm.HasSuccessor] for a host of any standing that is still there, since a stolen key can change standings.
+func (s Swarm) HasRival(rec *group.Record, index int) bool {
+	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.present() && h.MaySit(rec.Code, index) && rec.IndexOf(h.Num) < 0 })
+}
+
 // hasReadySuccessor is [Swarm.HasSuccessor] among the hosts that answer and have room.
 func (s Swarm) hasReadySuccessor(rec *group.Record, index int) bool {
 	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.Reachable && h.Free >= rec.Contents.Span && h.maySucceed(rec, index) })

@@ -1,12 +1,10 @@
 package status_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -29,10 +27,11 @@ func TestStatusWarnsOfALeaveThatWaitsForAnInvitedHost(t *testing.T) {
 		if s.Must(err); account.Seats == 0 {
 			t.Fatal("the host has left")
 		}
-		var unsaid error
-		if !rig.Warns(s.AnyStatus(), "leav") {
-			unsaid = errors.New("the host still has its seat, and no warning says that it is leaving")
+		if status := s.AnyStatus(); !rig.Warns(status, "leaving") || !rig.Warns(status, "private invitation") {
+			t.Errorf("the host still has its seat, and the warnings are %q", status.Warnings)
 		}
-		knownbug.Shows(t, "B4040", unsaid)
+		s.AddHost()
+		s.AwaitWhole(f, leaver)
+		s.AwaitStatus("the warning to end", func(r api.SwarmReport) bool { return !rig.Warns(r, "leaving") })
 	})
 }

@@ -1,13 +1,11 @@
 package trash_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -24,11 +22,27 @@ func TestShelvesThatUntrashBringsBackGoAgainOnATightSide(t *testing.T) {
 		s.AwaitTrash(1, slices.DeleteFunc(s.Holders, func(h *rig.Node) bool { return slices.Contains(holders, h) })...)
 		s.Untrash()
 		time.Sleep(3 * time.Duration(s.Deadline))
-		var stuck error
 		if status := s.AnyStatus(); status.Strays > 0 {
-			stuck = fmt.Errorf("%d shelves are left over, and status warns of %q", status.Strays, rig.FirstWarning(status))
+			t.Errorf("%d shelves are left over, and status warns of %q", status.Strays, status.Warnings)
 		}
-		knownbug.Shows(t, "B5015", stuck)
+	})
+}
+
+// Hosts of the two sides get each other's old seats in the new draws, and may not have their own back.
+func TestShelvesThatUntrashBringsBackGoAgainAfterTheSidesWereSwapped(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := rig.StartClosedSwarmOf(t, 6, 5)
+		s.AddSomeInvited("second", 5)
+		s.SignSides(2, "second")
+		s.AwaitStatus("the sides", func(r api.SwarmReport) bool { return r.Sides == 2 && r.Storing })
+		for range 6 {
+			s.Put(rig.OwnGroup)
+		}
+		s.SignSides(3, rig.FirstInvitation)
+		s.AwaitStatus("four shelves of each group to be handed over", func(r api.SwarmReport) bool { return r.Trashed >= 4*6 && r.Strays == 0 })
+		s.Untrash()
+		time.Sleep(time.Duration(s.Deadline))
+		s.AwaitStatus("no shelf to be left over", func(r api.SwarmReport) bool { return r.Strays == 0 })
 	})
 }
 
