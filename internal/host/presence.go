@@ -158,7 +158,7 @@ func (h *Host) pingProbe(ctx context.Context, _ rpc.Caller, req api.PingProbeReq
 	if len(req.Hosts) > api.MaxPingProbe {
 		return nil, rpc.Errorf(rpc.Usage, "a probe of %d hosts: the most is %d", len(req.Hosts), api.MaxPingProbe)
 	}
-	within, cancel := context.WithTimeout(ctx, min(req.Within, maxProbeTime))
+	within, cancel := context.WithTimeout(ctx, min(req.Within, max(maxProbeTime, h.deadline().Grace())))
 	defer cancel()
 	reached := make([]bool, len(req.Hosts))
 	var calls guard.Group

@@ -18,3 +18,8 @@ A second model tried it on real processes. At a deadline of 120 s a killed host 
 Expected failure: `TestBriefKeepersGiveUpOnAHostThatSendsNoResets`.
 
 It also showed the cost: with two restarts, and a clock that gained 55 s at the second, a host that was back after 294 s lost its seat. The fix stays, since a late repair is worse than a needless one.
+
+## Why the rest may be a limit
+A keeper that lives for under half a minute gets neither an answer nor a refusal from a host with no power, nor from one that answers after 30 s. Its probers report to it, and so cannot wait for longer than it lives.
+To count such waits would replace every slow host under such keepers (P8), and not to count them leaves the dead one (P4). Only a prober that kept its finding for the next keeper could tell, and that is a new feature.
+One keeper that stays for a minute ends it, and `status` warns of keepers that keep restarting.

@@ -1,6 +1,6 @@
 # B3974: a host that becomes very slow while all keepers are cut off from it can be replaced
 
-Status: open. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Seeds 9300034 and 9301578 of the simulator broke `not-robbed` (P8, P33) at 5007672d. In each, all keepers were cut off from most hosts, for 15 or 19 minutes, and a few minutes into that one host began to answer minutes late.
@@ -10,9 +10,14 @@ It was declared gone 140 s after the cut had ended, in both. In seed 9301770 a h
 The trace has no pings, so this is from the test. Probers wait two beats, so they miss a slow host, and only keepers wait for longer ([B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md)).
 `WeighDoubt` in `keeper/judge` spares a host that was known to be slow before its silence, and this one was not. So it counted as down, and too little of its grace was left for a first late answer.
 
-## Tests
-`TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone` in `internal/keeper/tests/members` is expected to fail. A prompt host behind the same cut is not gone. In a trial, nor was one that had been slow before the cut, which bears the cause out.
-But that one answered four minutes late, and lost its seat within ten minutes of the cut's end. That was not traced.
+The first two seeds may have had another cause. A doubt ends after 21 minutes 15 seconds, and the longer cut with its 140 s comes to just that. A host that no keeper reaches for so long is [B1621](b1621-a-host-that-no-keeper-reaches-is-replaced.md).
 
-## Known issue
-The host has no offence recorded, and keeps each shelf until it has challenged a successor.
+## Fix
+While keepers suspect their own network, five hosts wait a whole grace for a host that ordinary probes miss (`startPatientProbeByHosts` in `keeper/members`). If most get an answer, its silence is doubted like that of a prompt host.
+
+## Cost
+Up to 64 such probes at once from a keeper that is cut off. Lying probers can have a silence doubted, as they could before.
+
+## Tests
+`TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone` in `internal/keeper/tests/members`. As an expected failure it was wrong: the cut also parted the slow host from the test's own proxy, so nobody could reach it at all.
+It now plays the cut in the proxy, and fails without the fix. The seeds were not rerun, since every change to repair gives them another course.

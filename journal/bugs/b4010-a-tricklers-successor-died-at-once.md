@@ -1,6 +1,6 @@
 # B4010: a repair was late when a very slow host's replacement died at once
 
-Status: open. Effect: repair. Not reproduced.
+Status: no bug.
 
 ## How it showed
 `drill promises --hosts 32 --k 4 --n 12 --seed 9400104` broke `repaired` and `liars-caught` at 5007672d. The 66 slots of two shelves were lost for up to 30.7 s on the repair clock, against a deadline of 30 s.
@@ -24,5 +24,6 @@ So finding the trickler took most of the deadline, and left too little for a sec
 ## What was tried
 The simulator ran `--faults liar-trickle,region,host-mid-rebuild` on seeds 1 to 5 and 9400104, and all six passed. The first run needed two mass outages and a death in one second, and a seed does not fix the timing of real processes.
 
-## Known issue
-If a host trickles while most others come and go, and the host that takes its shelf dies at once, the repair can end a little after the deadline. It needs no action.
+## Why it is no bug
+The 30.7 s are of two losses. The first ended at second 66, when a new host had proved both shelves, and the second took 7 s. So the first took under 24 s on the repair clock, and each was within the deadline.
+That the judge adds them up is B2461. How long it takes to find a host that starves its readers is [B5012](b5012-a-starvers-seats-are-late-among-homes.md).

@@ -1,6 +1,6 @@
 # B5204: while the only voting keeper restarts several times a minute, a dead host is not given up, so its slots are repaired late
 
-Status: partly fixed. Effect: repair.
+Status: fixed.
 
 ## How it showed
 Seed 325 of the simulator broke `repaired` (P4), once other changes had shifted its schedule. Of two keepers, the one with etcd restarted 84 times in 33 minutes, and the plain one lost its session 74 times.
@@ -24,13 +24,11 @@ A keeper whose own ping has failed also saves the silence, once that has outgrow
 
 It costs one more write for each silent host that changes keepers. As in B2261, a host that returns only within the breaks between such keepers is taken to have been silent.
 
-## What is left
-If no turn is long enough for a probe, no silence is ever confirmed. On fake time, with the member down for 8 s each time, a dead host was gone in under six minutes if the member then ran for 20 s.
-With 8 or 12 s it was not gone after 30 minutes, and with 4 s it took 8 and 27. No fix was tried for that.
-
-## Known issue
-`status` warned of the late repair in seed 325. Find out why the keeper restarts.
+## A second fix
+If no turn was long enough for a probe, no silence was ever confirmed. With the member up and down for 8 s in turn, a dead host was not gone after 30 minutes.
+Now a host that refuses a keeper which has never heard from it is probed at once, by other hosts, and its silence is saved at once. In three runs it was gone after five and a half minutes.
+A host that has lost its power refuses nothing. That case is [B2261](b2261-brief-keepers-saw-a-third-of-a-silence.md).
 
 ## Tests
-`TestBriefKeepersGiveUpOnAHostThatRefusesThemAll` in `internal/keeper/judge` fails without the fix. Seed 325 is among CI's.
-`TestADeadHostIsGivenUpWhileTheOnlyMemberKeepsRestarting` in `internal/keeper/tests/members` is expected to fail.
+`TestBriefKeepersGiveUpOnAHostThatRefusesThemAll` in `internal/keeper/judge` fails without the first fix. Seed 325 is among CI's.
+`TestADeadHostIsGivenUpWhileTheOnlyMemberKeepsRestarting` in `internal/keeper/tests/members` was the expected failure for the second.

@@ -39,7 +39,7 @@ func (h *Host) AbsenceToSave(spell Spell, now, setBy time.Duration) Absence {
 func (h *Host) AbsenceUnsaved(now Time, spell Spell, saved Absence, gone bool) bool {
 	silence := h.ConfirmedSilence()
 	// Keepers that each leave too soon to save a downtime must renew the silence, or it grows stale and the grace begins again.
-	grown := h.pingFailed && silence-saved.Silence > h.saveStep(now)
+	grown := h.pingFailed && (silence-saved.Silence > h.saveStep(now) || silence > 0 && saved.Silence == 0)
 	outdated := !gone && (spell.Unsaved(saved.Spell) || saved.Silence > 0 && silence == 0 || grown)
 	return outdated || h.downtimeUnsaved(now, saved.Downtime) || h.doubtUnsaved(now, saved.Doubt)
 }

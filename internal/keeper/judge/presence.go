@@ -92,6 +92,13 @@ func (h *Host) Heard(now, asked Time) {
 // AnsweredLate records that the host has answered a keeper, but later than an ordinary probe would wait.
 func (h *Host) AnsweredLate(now Time) { h.lateAnswer, h.reachedAt, h.carried = now.Fair, now.Fair, 0 }
 
+// ReachedByHosts records that other hosts have had an answer, though later than an ordinary probe would wait.
+func (h *Host) ReachedByHosts(now Time) { h.reachedAt, h.carried = now.Fair, 0 }
+
+// RefusesNewKeeper reports whether a ping has failed, and the host has never answered this keeper. It is then probed
+// at once, since the keeper may be one of many that each leave before the host counts as silent.
+func (h *Host) RefusesNewKeeper() bool { return !h.met && h.pingFailed }
+
 // OnlySlow reports whether the host has answered late within a grace, so that its silence
 // may be no more than the wait for its next answer.
 func (h *Host) OnlySlow(now Time) bool {

@@ -146,7 +146,8 @@ func (s *Service) pingHosts(v *view.View) {
 	defer t.mu.Unlock()
 	now := t.clock.Now()
 	var reach, reachSoon judge.Reach
-	var nearlySilent, silent, unreached, gone []catalog.Host
+	var refusing, nearlySilent, silent, unreached, gone []catalog.Host
+	suspect := t.blind || v.Reach.NearlyBlind()
 	firstPings := min(maxFirstPings, max(load.MinPermits, s.load.Room()))
 	for _, w := range t.monitors {
 		h := t.hosts[w.num]
@@ -186,17 +187,21 @@ func (s *Service) pingHosts(v *view.View) {
 				gone = append(gone, h.record)
 			case v.Host(w.num).Shelves > 0:
 				silent = append(silent, h.record)
-				s.startPatientProbe(v, w, h.record)
+				if s.startPatientProbe(v, w, h.record); suspect && !w.history.InDoubt() && w.history.ProbeResult() == judge.Missed {
+					s.startPatientProbeByHosts(w, h.record)
+				}
 			case w.history.LongSilent(now): // Until then nothing depends on a host with no seat, and a rush of joins silences thousands.
 				silent = append(silent, h.record)
 			}
+		} else if !retired && v.Host(w.num).Shelves > 0 && w.history.RefusesNewKeeper() {
+			refusing = append(refusing, h.record)
 		} else if !retired && v.Host(w.num).Shelves > 0 && w.history.NearlySilent(now) {
 			nearlySilent = append(nearlySilent, h.record)
 		}
 		if retired { // It must prove all its shelves to be good again.
 			w.history.SetDoubt(0)
 		} else {
-			w.history.WeighDoubt(now, t.blind || v.Reach.NearlyBlind(), len(h.record.Complaints) > 0)
+			w.history.WeighDoubt(now, suspect, len(h.record.Complaints) > 0)
 		}
 		s.reviewStanding(h, now)
 	}
@@ -204,6 +209,7 @@ func (s *Service) pingHosts(v *view.View) {
 	if !reachSoon.Wide() { // or the trouble may be this keeper's own
 		s.startPingProbes(earlyProbeTask, nearlySilent, false, now)
 	}
+	s.startPingProbes(refusalProbeTask, refusing, true, now) // It is too soon to tell whether the silence is wide.
 	s.startPingProbes(pingProbeTask, silent, reach.Wide(), now)
 	s.startRestingProbes(v, unreached)
 	s.startGoneProbesByHosts(slices.Clone(gone))

@@ -23,6 +23,8 @@ var (
 	pingProbeTask = &task.Kind{Name: "ping probes", Limit: 1}
 	// earlyProbeTask is for hosts that are nearly silent. Most are only slow, and must not hold up the probes of the rest.
 	earlyProbeTask = &task.Kind{Name: "early ping probes", Limit: 1}
+	// refusalProbeTask is for [judge.Host.RefusesNewKeeper].
+	refusalProbeTask = &task.Kind{Name: "ping probes after a refusal", Limit: 1}
 )
 
 const (
@@ -89,6 +91,21 @@ func (s *Service) startPatientProbe(v *view.View, w *Monitor, silent catalog.Hos
 	})
 }
 
+var patientHostProbeTask = &task.Kind{Name: "patient ping probe by hosts", Limit: 64}
+
+// startPatientProbeByHosts is [Service.startPatientProbe] for keepers that may all be cut off. Hosts' word only has the silence doubted, which has an end.
+func (s *Service) startPatientProbeByHosts(w *Monitor, silent catalog.Host) {
+	s.Tasks.Start(patientHostProbeTask, silent.Num, func(ctx context.Context) error {
+		began := time.Now()
+		answered, reachedBy := s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, silent.Num), []catalog.Host{silent}, s.Deadline.Grace())
+		if byMajority(answered, reachedBy[0]) == judge.Reached {
+			w.locked(func(_ *host, now judge.Time) { w.history.ReachedByHosts(now) })
+		}
+		pause.For(ctx, s.Deadline.GonePingInterval()-time.Since(began))
+		return nil
+	})
+}
+
 var restingProbeTask = &task.Kind{Name: "ping probes by resting keepers", Limit: 1}
 
 // startRestingProbes passes the hosts that no working keeper reaches to a resting keeper that does.
@@ -109,7 +126,7 @@ func (s *Service) startRestingProbes(v *view.View, unreached []catalog.Host) {
 func (s *Service) passToReachers(ctx context.Context, probers []rpc.Peer, hosts []catalog.Host, wait time.Duration, eligible func(*host) bool) {
 	began, batches := time.Now(), slices.Collect(slices.Chunk(hosts, api.MaxPingProbe))
 	task.Each(len(batches), func(i int) {
-		_, reachedBy := s.askProbers(ctx, probers, batches[i])
+		_, reachedBy := s.askProbers(ctx, probers, batches[i], s.Deadline.Prompt())
 		if !pause.For(ctx, wait) {
 			return
 		}
@@ -155,7 +172,7 @@ func (s *Service) startGoneProbesByHosts(gone []catalog.Host) {
 	s.Tasks.Start(goneHostProbeTask, nil, func(ctx context.Context) error {
 		began, batches := time.Now(), slices.Collect(slices.Chunk(gone, api.MaxPingProbe))
 		task.Each(len(batches), func(i int) {
-			answered, reachedBy := s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, group.Vacant), batches[i])
+			answered, reachedBy := s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, group.Vacant), batches[i], s.Deadline.Prompt())
 			for j, record := range batches[i] {
 				s.MonitorOf(record.Num).locked(func(h *host, _ judge.Time) { h.monitor.foundWhileGone = byMajority(answered, reachedBy[j]) })
 			}
@@ -196,10 +213,10 @@ func reachInSwarm(v *view.View) (reach judge.Reach) {
 // silence. Hosts may lie, so they are drawn by seats and their majority decides. No report
 // counts against a host that answers this keeper.
 func (s *Service) probeSilent(ctx context.Context, silent []catalog.Host, wide bool, asked judge.Time) {
-	answered, byKeepers := s.askProbers(ctx, probe.Keepers(s.View(), keeperProbers), silent)
+	answered, byKeepers := s.askProbers(ctx, probe.Keepers(s.View(), keeperProbers), silent, s.Deadline.Prompt())
 	byHosts := make([][]identity.ID, len(silent))
 	if wide || answered == 0 {
-		answered, byHosts = s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, group.Vacant), silent)
+		answered, byHosts = s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, group.Vacant), silent, s.Deadline.Prompt())
 	}
 	for i, record := range silent {
 		result, keeper := byMajority(answered, byHosts[i]), identity.ID{}
@@ -208,7 +225,7 @@ func (s *Service) probeSilent(ctx context.Context, silent []catalog.Host, wide b
 		}
 		s.MonitorOf(record.Num).locked(func(h *host, now judge.Time) {
 			history := h.monitor.history
-			if !history.Silent(now) {
+			if !history.Silent(now) && !history.RefusesNewKeeper() {
 				return // The host has answered since, or still has time to.
 			} else if result == judge.Missed && history.ProbeResult() == judge.NotAsked {
 				s.News.Raise() // Repair waits for this.
@@ -221,8 +238,8 @@ func (s *Service) probeSilent(ctx context.Context, silent []catalog.Host, wide b
 
 // askProbers returns how many probers answered, and which of them reached each host. Once most
 // of them agree about every host it waits no longer, so a slow prober does not delay a repair.
-func (s *Service) askProbers(ctx context.Context, probers []rpc.Peer, hosts []catalog.Host) (answered int, reachedBy [][]identity.ID) {
-	req := api.PingProbeRequest{Within: s.Deadline.Prompt()}
+func (s *Service) askProbers(ctx context.Context, probers []rpc.Peer, hosts []catalog.Host, within time.Duration) (answered int, reachedBy [][]identity.ID) {
+	req := api.PingProbeRequest{Within: within}
 	for _, h := range hosts {
 		req.Hosts = append(req.Hosts, h.Peer)
 	}

@@ -199,7 +199,9 @@ func awaitsRepair(rec *group.Record, t group.Fault) bool {
 //
 // The shelves of one group are of one size, and would all start together on the
 // same helpers. So the backdating is staggered by index, but only by an eighth: a storm should end with its smallest shelves.
-func Sort(needs []Need, lead time.Duration) {
+//
+// Extant shelves go last. But one that has counted as lost since before overdueMS takes its place by age, or every new loss would pass it.
+func Sort(needs []Need, lead time.Duration, overdueMS int64) {
 	largest := int64(1)
 	for _, n := range needs {
 		largest = max(largest, n.Bytes)
@@ -215,7 +217,7 @@ func Sort(needs []Need, lead time.Duration) {
 		switch {
 		case n.Endangered:
 			return n.Margin
-		case n.Extant:
+		case n.Extant && (n.Reason != Lost || n.SinceMS >= overdueMS):
 			return calm + 1
 		}
 		return calm

@@ -33,7 +33,7 @@ func TestGroupsNearKGoFirstThenTheOldestLoss(t *testing.T) {
 		}),
 		Needs(seatstest.Sealed(6), goneUpTo(0, 0)),
 	)
-	Sort(needs, time.Second)
+	Sort(needs, time.Second, 0)
 	var got []byte
 	for _, n := range needs {
 		got = append(got, n.Shelf.Group[0])
@@ -47,7 +47,7 @@ func TestALargeShelfOvertakesOnlyLossesThatAreALittleOlder(t *testing.T) {
 	want := []Need{{SinceMS: 0, Bytes: 1}, {SinceMS: 15_000, Bytes: 100}, {SinceMS: 10_000, Bytes: 1}, {SinceMS: 15_000, Bytes: 20}}
 	got := slices.Clone(want)
 	slices.Reverse(got)
-	if Sort(got, 10*time.Second); !slices.Equal(got, want) {
+	if Sort(got, 10*time.Second, 0); !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -60,7 +60,7 @@ func TestTheShelvesOfOneGroupDoNotStartTogether(t *testing.T) {
 			needs = append(needs, n)
 		}
 	}
-	Sort(needs, time.Minute)
+	Sort(needs, time.Minute, 0)
 	for i, n := range needs[1:] {
 		if n.Shelf.Group == needs[i].Shelf.Group {
 			t.Fatalf("%+v follows %+v", n, needs[i])

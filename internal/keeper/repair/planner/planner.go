@@ -179,7 +179,7 @@ func (p *Planner) Queue(now time.Time, needs []seats.Need, early bool) []seats.N
 	})
 	needs = slices.DeleteFunc(needs, func(n seats.Need) bool { return n.Reason == seats.AtRisk && !early && !n.Endangered && !n.Unanswered })
 	p.strays.prune(now.Add(-time.Duration(p.deadline)), needs)
-	seats.Sort(needs, p.deadline.Grace())
+	seats.Sort(needs, p.deadline.Grace(), now.Add(-p.deadline.ExtantWait()).UnixMilli())
 	p.storm = early
 	return needs
 }

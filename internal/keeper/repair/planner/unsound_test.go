@@ -78,3 +78,16 @@ func TestALostShelfGoesToALiarWhoseBanWaitsOnlyIfNoOtherHostCanTakeIt(t *testing
 		t.Errorf("%d hosts are asked", len(moves))
 	}
 }
+
+// B5012
+func TestAStarversShelfGoesBeforeNewerLossesOnceItCanWaitNoLonger(t *testing.T) {
+	w := newWorld(25, 2)
+	starved := seats.Need{Holder: 1, Reason: seats.Lost, SinceMS: w.now.UnixMilli(), Margin: 15, Extant: true}
+	for _, first := range []bool{false, true} {
+		w.wait(w.deadline.ExtantWait() * 2 / 3)
+		lost := seats.Need{Shelf: group.ShelfID{Group: group.ID{1}}, Holder: 1, Reason: seats.Lost, SinceMS: w.now.UnixMilli(), Margin: 15}
+		if queue := w.Queue(w.now, []seats.Need{lost, starved}, false); queue[0].Extant != first {
+			t.Errorf("after %v the queue is %+v", w.now.Sub(time.UnixMilli(starved.SinceMS)), queue)
+		}
+	}
+}

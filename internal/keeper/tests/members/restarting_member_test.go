@@ -1,12 +1,10 @@
 package members_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -25,10 +23,8 @@ func TestADeadHostIsGivenUpWhileTheOnlyMemberKeepsRestarting(t *testing.T) {
 			s.Start(s.Keeper)
 			time.Sleep(8 * time.Second)
 		}
-		var broken error
 		if s.Standing(s.Holders[0]) != api.Gone {
-			broken = errors.New("the host is not gone after a deadline")
+			t.Error("the host is not gone after a deadline")
 		}
-		knownbug.Shows(t, "B5204", broken)
 	})
 }

@@ -1,20 +1,21 @@
 package members_test
 
 import (
-	"errors"
+	"context"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
-	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// Probers wait two beats, so they miss a slow host. Only a keeper's own ping waits for longer.
+// An ordinary probe waits two beats, and so misses a slow host.
 func TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		empty := rig.NewSwarmWith(t, settings.DefaultDeadline)
@@ -24,22 +25,31 @@ func TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone(t *testing.T) {
 		empty.AwaitGoodHosts()
 		s := rig.StoreIn(empty)
 		slow, prompt := s.Holders[0], s.Holders[1]
-		front := s.PutFrontOn(slow)
+		var cut atomic.Bool
+		front := s.PutFrontOn(slow) // It calls its host from the keeper's address, so it must play the cut itself.
+		front.OnPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error {
+			if cut.Load() {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		api.Echo.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, _ rpc.None) (rpc.None, error) {
+			if cut.Load() {
+				pause.For(ctx, 2*time.Minute)
+			}
+			return rpc.None{}, ctx.Err()
+		})
 		time.Sleep(s.Deadline.Grace())
 
-		for _, h := range s.Holders {
+		cut.Store(true)
+		for _, h := range s.Holders[1:] {
 			s.CutLink(simtest.Loopback, h.Source)
 		}
-		time.Sleep(3 * time.Minute)
-		front.Proxy.Behave(liar.Conduct{Delay: 2 * time.Minute})
-		time.Sleep(12 * time.Minute)
+		time.Sleep(15 * time.Minute)
 		if s.Standing(prompt) == api.Gone {
 			t.Fatal("the cut alone has cost a host its seat")
+		} else if s.Standing(slow) == api.Gone {
+			t.Error("the slow host is gone")
 		}
-		var broken error
-		if s.Standing(slow) == api.Gone {
-			broken = errors.New("the slow host is gone")
-		}
-		knownbug.Shows(t, "B3974", broken)
 	})
 }
