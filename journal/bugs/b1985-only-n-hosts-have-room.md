@@ -28,4 +28,9 @@ The [empty reserve](../an-empty-reserve.md) does not end it, since the large hos
 ## The refusal that was tried
 With over n invited hosts, `Admit` refused a store once the hosts outside the n largest could not hold a shelf of one more group. The expected failure still showed the bug, in three runs of three.
 And one small invited host that joined n large ones then stopped all their stores, in three runs of three, and switching it off would start them again. That is [B1440](b1440-one-full-host-stopped-all-stores.md) over again, so it was not kept.
-`TestASmallHostThatJoinsNLargeOnesStopsNoStore` guards against it. No refusal could be complete either: n hosts may take their files first, and the small ones join afterwards.
+`TestASmallHostThatJoinsNLargeOnesStopsNoStore` guards against it.
+
+## Why the rest may be a limit
+A network of just n hosts must take stores (P28), though it could replace none of them. Hosts that are full or tiny add nothing to that network, and take nothing from it.
+So a rule that refuses stores for want of an (n+1)th large host either breaks P28, or lets a useless host stop stores by joining and start them by leaving (B1440).
+Nor could it be complete: the n hosts may take their files first, and the small ones join afterwards. All that is left to do is to warn, and `status` does.

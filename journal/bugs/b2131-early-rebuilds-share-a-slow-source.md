@@ -1,6 +1,6 @@
 # B2131: rebuilds share a slow source, and are late, if no other host states its link
 
-Status: partly fixed. Effect: repair.
+Status: fixed.
 
 ## How it showed
 A model that ran the test of [B1421](b1421-a-slow-last-source-stopped-repair.md) saw it fail in three runs of 171 (P4). With half of the hosts stopped a beat and a half after the others, it failed in three of three.
@@ -18,7 +18,7 @@ Up to half of each of those rebuilds is wasted.
 ## Tests
 `TestRebuildsThatAreLeftWithASlowSourceTakeTurns` in `internal/keeper/tests/repair`.
 
-## What is left
+## A second case
 A model that tested the fix found that it did nothing if the slow source was the only host that stated its link. The planner's typical link was that of the holders that answer, and of the two that were left, the slow one set it.
 `bottleneckOf` wants a source that is slower than typical, and found none.
 
@@ -37,4 +37,8 @@ On real processes, with 2 of 6, six free hosts, a deadline of 90 s and four hold
 
 0.1.0 is late in the first case too, and took 41 and 53 s in the last. To take turns whenever the k-th fastest source is slow mended only the last case, in one run of each.
 
-`TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink` in `internal/keeper/tests/repair` is expected to fail. `TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow` fails with the attempt.
+## The second fix
+The timing of rebuilds is left alone. A source that passes for typical is a bottleneck all the same, if another source and most hosts have over four times its link, or no limit. Rebuilds then take turns at it.
+If all sources are slow, nothing changes. The table's runs on real processes were not repeated.
+
+`TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink` in `internal/keeper/tests/repair` was the expected failure. `TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow` fails with the attempt, and passes now.

@@ -45,6 +45,7 @@ func (r *round) readsLostShelves(rec *group.Record) bool {
 type bottleneck struct {
 	host     group.HostNum
 	sendTime time.Duration // for one shelf; zero if there is no such source
+	typical  bool          // only because few holders are left, so a turn is far too long to say how many it can serve
 }
 
 // bottleneckOf goes by the links that hosts claim. It takes the kth fastest, so liars can lengthen a turn only
@@ -53,18 +54,43 @@ func (r *round) bottleneckOf(need seats.Need, rec *group.Record) bottleneck {
 	if !r.onLastSources(need, rec) {
 		return bottleneck{}
 	}
-	up := func(h *Host) int64 { return cmp.Or(h.Up, r.Link) }
+	up := func(h *Host) int64 { return cmp.Or(h.Up, r.Link+1) } // A host that has met no limit is the quicker in a tie.
 	sources := slices.SortedStableFunc(r.sources(rec), func(a, b *Host) int { return cmp.Compare(up(b), up(a)) })
-	if len(sources) < rec.Code.K || up(sources[rec.Code.K-1]) >= r.Link {
+	if len(sources) < rec.Code.K {
 		return bottleneck{}
 	}
 	slowest := sources[rec.Code.K-1]
-	return bottleneck{slowest.Num, forecast.TransferTime(float64(need.Bytes), sourceLinkUse*float64(slowest.Up))}
+	typical := up(slowest) >= r.Link
+	if typical && !(slices.ContainsFunc(sources, slowest.isOutrunBy) && r.mostOutrun(slowest)) {
+		return bottleneck{}
+	}
+	return bottleneck{slowest.Num, forecast.TransferTime(float64(need.Bytes), sourceLinkUse*float64(slowest.Up)), typical}
+}
+
+// isOutrunBy reports whether h has a limit, and another host has over four times its link, or no limit.
+func (h *Host) isOutrunBy(other *Host) bool { return h.Up > 0 && (other.Up == 0 || other.Up > 4*h.Up) }
+
+// mostOutrun reports whether most of the hosts that could rebuild a shelf are far quicker than one. It looks at a few, since a storm asks often.
+func (r *round) mostOutrun(h *Host) bool {
+	seen, quicker := 0, 0
+	for other := range r.Pool.All() {
+		if h.isOutrunBy(r.host(other.Num)) {
+			quicker++
+		}
+		if seen++; seen == maxSamples {
+			break
+		}
+	}
+	return 2*quicker > seen
 }
 
 // maxReaders returns how many rebuilds of a shelf its sources can serve in a turn, from one to n.
 func (r *round) maxReaders(need seats.Need, rec *group.Record) int {
-	return int(min(r.turn(need, rec)/max(r.bottleneckOf(need, rec).sendTime, 1), time.Duration(rec.Code.N)))
+	turn, source := r.turn(need, rec), r.bottleneckOf(need, rec)
+	if source.typical {
+		turn = max(r.deadline.Move(), source.sendTime)
+	}
+	return int(min(turn/max(source.sendTime, 1), time.Duration(rec.Code.N)))
 }
 
 // sourcesAreBusy reports whether a seat's first move must wait for others that read from its last sources.

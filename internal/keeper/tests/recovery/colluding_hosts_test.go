@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -86,12 +87,12 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 	}
 	simtest.RunNamed(t, "they vouch for each other", func(t *testing.T) {
 		s, honest, holders := start(t, true)
-		s.WantSeatsKept(honest, holders)
+		s.Must(holdersStay(s, honest, holders, 0))
 		s.AwaitStatus("the holes to be counted", func(r api.SwarmReport) bool { return r.SlotsLost == 2 })
 	})
 	simtest.RunNamed(t, "they do not", func(t *testing.T) {
 		s, honest, holders := start(t, false)
-		s.Must(honestHoldersStay(s, honest, holders))
+		s.Must(holdersStay(s, honest, holders, s.Code.K))
 	})
 }
 
@@ -110,14 +111,20 @@ func robAfterALostCatalog(t *testing.T, freeHostsCollude bool) error {
 	}
 	s.LoseCatalog()
 	s.AwaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
-	return honestHoldersStay(s, honest, holders)
+	return holdersStay(s, honest, holders, s.Code.K)
 }
 
-// honestHoldersStay fails if any but the first k holders of a file loses its seat within five deadlines.
-func honestHoldersStay(s *rig.Swarm, f rig.File, holders []*rig.Node) error {
+// holdersStay fails if a holder of a file, from some seat on, loses that seat within five deadlines. The file need not be whole
+// meanwhile: a host that withholds another file from hosts is suspect whenever it has failed a few test reads in a row.
+func holdersStay(s *rig.Swarm, f rig.File, holders []*rig.Node, from int) error {
+	s.AwaitWhole(f)
 	for end := time.Now().Add(5 * time.Duration(s.Deadline)); time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
-		if !slices.Equal(s.AwaitWhole(f)[s.Code.K:], holders[s.Code.K:]) {
-			return errors.New("an honest host has lost its seat")
+		report, err := s.Client.Stat(s.Context(), f.Cid)
+		s.Must(err)
+		for i := from; i < len(holders); i++ {
+			if report.Slots[i].Host != holders[i].Self.ID() || report.Slots[i].State == "lost" {
+				return fmt.Errorf("the holder of seat %d has lost it", i)
+			}
 		}
 	}
 	return nil

@@ -2,7 +2,6 @@ package repair_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -42,11 +41,9 @@ func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing
 		time.Sleep(2 * s.Deadline.Grace())
 		rig.Stop(holders[2:]...)
 		time.Sleep(deadline)
-		var late error
 		if slices.ContainsFunc(s.Holders(f), func(h *rig.Node) bool { return h == nil || slices.Contains(holders[2:], h) }) {
-			late = errors.New("the file is not whole after a deadline")
+			t.Error("the file is not whole after a deadline")
 		}
-		knownbug.Shows(t, "B2131", late)
 	})
 }
 
