@@ -55,7 +55,7 @@ func TestSlowProbersAreWaitedForOnlyIfTheyCouldChangeTheResult(t *testing.T) {
 				})
 			}
 			began := time.Now()
-			answered, _ := members.AskProbers(k.Members, t.Context(), probers, []catalog.Host{k.Host}, k.Deadline.Prompt())
+			answered, _ := members.AskProbers(k.Members, t.Context(), probers, []catalog.Host{k.Host}, k.Base.Deadline.Prompt())
 			if took := time.Since(began); answered != want || (took < delay) != (want < 5) {
 				t.Errorf("%d of 5 miss it at once: %d were heard, in %v", missing, answered, took)
 			}
