@@ -121,11 +121,23 @@ func (s *search) hasRoom(h placement.Host) bool {
 	} else if s.need.Reason == seats.Misplaced && h.Newcomer {
 		return false // A good shelf can wait until the host has been here for a day.
 	}
-	free := s.host(h.Num).Free
-	if b := &s.rebuilders[h.Num]; s.need.Reason == seats.AtRisk { // Its status may not count the latest moves, of any keeper.
-		free -= s.host(h.Num).ForLosses + int64((b.moves+b.released)*max(s.Planners, 1))*s.need.Bytes
+	return s.maySeat(h.Num) && s.roomOn(s.host(h.Num)) >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
+}
+
+// roomOn returns the bytes that the shelf may take on a host. One that is not lost, and whose holder may stay, leaves
+// the room for losses alone, since one of its two copies will lie in the trash for a day.
+func (s *search) roomOn(h *Host) int64 {
+	if s.need.Reason != seats.AtRisk && !s.isOptional() {
+		return h.Free
 	}
-	return s.maySeat(h.Num) && free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
+	b := &s.rebuilders[h.Num] // Its status may not count the latest moves, of any keeper.
+	return h.Free - h.ForLosses - int64((b.moves+b.released)*max(s.Planners, 1))*s.need.Bytes
+}
+
+// isOptional reports whether the shelf is good, and its holder could keep it.
+func (s *search) isOptional() bool {
+	holder := s.host(s.need.Holder)
+	return !s.need.LacksSlots() && holder.Member && !holder.Shedding && !holder.OutOfReach
 }
 
 // anyHasRoom reports whether [search.hasRoom] holds for some host of the pool. Seats that fit nowhere come by the
@@ -176,7 +188,8 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 	for _, num := range nums {
 		h := s.host(num)
 		available := h.answering() && s.isIdle(h.Host) || h.unheard() && tried && s.need.Reason == seats.Lost
-		if h.Free < s.need.Bytes && available && s.mayComplete(h) && s.tried(num) == tried {
+		short := h.Free < s.need.Bytes || s.isOptional() && !tried && s.roomOn(h) < s.need.Bytes
+		if short && available && s.mayComplete(h) && s.tried(num) == tried {
 			hosts = append(hosts, h.Host)
 		}
 	}
