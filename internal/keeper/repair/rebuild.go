@@ -32,7 +32,7 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
-	if err = s.sendOrder(ctx, mv, rec); err == nil && mv.Stray != nil {
+	if err = s.sendOrder(ctx, mv, rec); err == nil && mv.Beside {
 		s.scheduler.noteBeside(mv)
 	}
 	return err
@@ -51,7 +51,7 @@ func (s *Service) sendOrder(ctx context.Context, mv *move, rec *group.Record) er
 	mv.labelOrder, mv.Bytes = rec.Version, rec.Contents.Span
 	order := api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, WriteOffs: rec.WriteOffs,
-		Extra: mv.Yields, Beside: mv.Stray != nil, Standby: mv.Standby,
+		Extra: mv.Yields, Beside: mv.Beside, Standby: mv.Standby,
 	}
 	if !mv.levels {
 		s.addSources(&order, mv, rec)

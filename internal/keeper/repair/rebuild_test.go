@@ -33,7 +33,7 @@ func TestAHostKeepsItsStrayBesideTheShelfThatItRebuilds(t *testing.T) {
 		v := k.View()
 		rec, _ := k.Catalog.Group(c.Rec.ID)
 		need, _ := v.NeedOf(rec, lost, v.Holder)
-		err := k.order(t.Context(), &move{Move: &planner.Move{Need: need, To: c.Stray.Num, Limits: v.Limits, Stray: &c.Shelf.ID}, to: c.Stray})
+		err := k.order(t.Context(), &move{Move: &planner.Move{Need: need, To: c.Stray.Num, Limits: v.Limits, Beside: true}, to: c.Stray})
 		if c.Dropped.Load() || err != nil {
 			t.Errorf("handed over: %v, and the order got %v", c.Dropped.Load(), err)
 		}

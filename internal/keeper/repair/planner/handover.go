@@ -32,7 +32,7 @@ func (p *Planner) NoteStray(now time.Time, mv *Move, index int) {
 	if p.strays.of[id] == nil {
 		p.strays.of[id] = map[group.HostNum]stray{}
 	}
-	p.strays.of[id][mv.To] = stray{index: index, seen: now, stuck: mv.Stray != nil}
+	p.strays.of[id][mv.To] = stray{index: index, seen: now, stuck: mv.Beside}
 }
 
 // NoteBeside records that a move's host has taken its order, beside its other shelf.
@@ -68,14 +68,6 @@ func (l *strays) prune(before time.Time, needs []seats.Need) {
 func (l *strays) blocks(host group.HostNum, shelf group.ShelfID) bool {
 	old, ok := l.of[shelf.Group][host]
 	return ok && old.index != shelf.Index
-}
-
-// blocking returns that shelf, or nil.
-func (l *strays) blocking(host group.HostNum, shelf group.ShelfID) *group.ShelfID {
-	if !l.blocks(host, shelf) {
-		return nil
-	}
-	return &group.ShelfID{Group: shelf.Group, Index: l.of[shelf.Group][host].index}
 }
 
 // closesRing reports whether a host's stray would come to wait for itself, if the host took a seat. A shelf
@@ -123,7 +115,7 @@ func (s *search) besideStray(limits placement.Limits) (mv *Move, exists bool) {
 	for _, kind := range kinds {
 		if h, ok := s.drawIdle(limits, kind); ok {
 			s.strays.beside[need.Shelf] = stray{index: known[h.Num].index, seen: s.now}
-			return &Move{Need: need, To: h.Num, Limits: limits, Stray: s.strays.blocking(h.Num, need.Shelf)}, true
+			return &Move{Need: need, To: h.Num, Limits: limits, Beside: true}, true
 		}
 	}
 	return nil, s.exists(limits, worthTrying)

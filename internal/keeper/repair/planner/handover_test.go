@@ -29,7 +29,7 @@ func TestHealingWaitsForAHandoverOnlyWhenNoOtherHostIsFree(t *testing.T) {
 	first := w.next(time.Second)
 	w.refuse(first, 7)
 	second := w.next(time.Second)
-	if second.To == first.To || second.Stray != nil || w.AwaitingHandover() != 0 {
+	if second.To == first.To || second.Beside || w.AwaitingHandover() != 0 {
 		t.Fatalf("with a host free, the move is %+v, and %d wait", second, w.AwaitingHandover())
 	}
 	w.refuse(second, 7)
@@ -37,7 +37,7 @@ func TestHealingWaitsForAHandoverOnlyWhenNoOtherHostIsFree(t *testing.T) {
 	tried := map[group.HostNum]bool{}
 	for range 2 {
 		mv := w.next(time.Second)
-		if mv.Stray == nil || mv.Stray.Index != 7 || tried[mv.To] {
+		if !mv.Beside || tried[mv.To] {
 			t.Fatalf("with no host free, the move is %+v", mv)
 		}
 		tried[mv.To] = true
@@ -48,7 +48,7 @@ func TestHealingWaitsForAHandoverOnlyWhenNoOtherHostIsFree(t *testing.T) {
 	}
 
 	mv := w.next(w.deadline.Grace())
-	if mv == nil || mv.Stray == nil {
+	if mv == nil || !mv.Beside {
 		t.Fatalf("a grace later, the move is %+v", mv)
 	}
 	if w.NoteBeside(mv); w.AwaitingHandover() != 0 {

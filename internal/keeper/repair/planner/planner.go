@@ -60,8 +60,8 @@ type Move struct {
 	Standby bool
 	// MayBeDone means that the host answers late and has been asked before, so its proof is worth asking for with the order.
 	MayBeDone bool
-	// Stray is another shelf of the group, which the host may keep until the group is whole.
-	Stray *group.ShelfID
+	// Beside means that the host has another shelf of the group, which it may keep until the group is whole.
+	Beside bool
 	// Extra means that a step of the seat's clock began the move.
 	Extra bool
 	// Yields means that the move leaves the links to others that want them: it is extra, or may end after a storm's last lost shelves.

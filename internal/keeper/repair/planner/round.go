@@ -141,7 +141,7 @@ func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extr
 	if mv == nil {
 		return false
 	}
-	if mv.Stray == nil {
+	if !mv.Beside {
 		delete(r.strays.waiting, mv.Shelf)
 	}
 	if !mv.Extant && !extra {

@@ -91,7 +91,7 @@ func (s *search) chooseInTier() *Move {
 
 // inPlace returns the move by which the holder repairs its own shelf. An old disk may have another shelf of the group instead.
 func (s *search) inPlace() *Move {
-	return &Move{Need: s.need, To: s.need.Holder, Stray: s.strays.blocking(s.need.Holder, s.need.Shelf)}
+	return &Move{Need: s.need, To: s.need.Holder, Beside: s.strays.blocks(s.need.Holder, s.need.Shelf)}
 }
 
 // holderMayRepair reports whether the holder could repair its own shelf, once it is free. A stand-in may
