@@ -29,7 +29,7 @@ func TestHealingWaitsForAHandoverOnlyWhenNoOtherHostIsFree(t *testing.T) {
 	first := w.next(time.Second)
 	w.refuse(first, 7)
 	second := w.next(time.Second)
-	if second.To == first.To || second.Stray != nil || w.AwaitingHandover() != 0 {
+	if second.To == first.To || second.Beside || w.AwaitingHandover() != 0 {
 		t.Fatalf("with a host free, the move is %+v, and %d wait", second, w.AwaitingHandover())
 	}
 	w.refuse(second, 7)
@@ -37,7 +37,7 @@ func TestHealingWaitsForAHandoverOnlyWhenNoOtherHostIsFree(t *testing.T) {
 	tried := map[group.HostNum]bool{}
 	for range 2 {
 		mv := w.next(time.Second)
-		if mv.Stray == nil || mv.Stray.Index != 7 || tried[mv.To] {
+		if !mv.Beside || tried[mv.To] {
 			t.Fatalf("with no host free, the move is %+v", mv)
 		}
 		tried[mv.To] = true
@@ -48,10 +48,10 @@ func TestHealingWaitsForAHandoverOnlyWhenNoOtherHostIsFree(t *testing.T) {
 	}
 
 	mv := w.next(w.deadline.Grace())
-	if mv == nil || mv.Stray == nil {
+	if mv == nil || !mv.Beside {
 		t.Fatalf("a grace later, the move is %+v", mv)
 	}
-	if w.NoteHandover(mv); w.AwaitingHandover() != 0 {
+	if w.NoteBeside(mv); w.AwaitingHandover() != 0 {
 		t.Errorf("after the handover, %d wait", w.AwaitingHandover())
 	}
 }
@@ -73,7 +73,7 @@ func TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree(t *testing.T) {
 		}
 		note(40, 7)
 		w.hosts[1].Member, w.hosts[1].Reachable, w.hosts[2].Member, w.hosts[2].Reachable = true, true, false, false
-		w.NoteHandover(w.wantOneMoveTo(t, 25))
+		w.NoteBeside(w.wantOneMoveTo(t, 25))
 
 		w.hosts[1].Member, w.hosts[1].Reachable = false, false
 		for i := 26; i <= 40; i++ {
