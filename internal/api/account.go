@@ -33,8 +33,8 @@ type Account struct {
 	NoSuccessors bool `json:"no_successors,omitempty" cbor:"6,keyasint"`
 	// Stranded counts the shelves named that must stay, since too many of their groups' hosts are gone.
 	Stranded int `json:"shelves_stranded,omitempty" cbor:"20,keyasint"`
-	// Superseded counts the shelves named that no successor can take, as their groups are lost and their labels
-	// revoked, and whose files, if any, all have whole copies in other groups.
+	// Superseded counts the shelves named that no successor can take, as their groups are lost,
+	// and whose files, if any, all have whole copies in other groups.
 	Superseded int           `json:"shelves_superseded,omitempty" cbor:"21,keyasint,omitempty"`
 	Grace      time.Duration `json:"-" cbor:"7,keyasint"`
 	// NeedsPublicAddr is as in [Welcome].

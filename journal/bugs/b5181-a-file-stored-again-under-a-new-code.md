@@ -1,6 +1,6 @@
 # B5181: the last old host of a lost file that was stored again under a new code cannot leave
 
-Status: partly fixed. Effect: requests.
+Status: fixed.
 
 ## How it showed
 A model that tested the admin's commands found it on real processes, in two runs of two. After `holdfast code`, an older file lost over n−k hosts, and its operator stored it again, as the runbook advises.
@@ -15,15 +15,11 @@ The content ID alone cannot be trusted, since anyone can store a false file unde
 A whole copy under another code counts as a replacement once a keeper has read it, and marked it as genuine (`HasWholeCopy` in `intake/recode.go`). That is the reading that contested IDs already get.
 `status`, the dashboard and the alerts then leave the old copy out. Nothing is dropped, and it counts as lost again as soon as the new copy is not whole.
 
+A leaving host's shelf of such a group counts as superseded once all the group's files are replaced, so `host leave` ends.
+
 ## Cost
 A keeper reads each such file once, at 50 Mbit/s.
 
-## What is left
-A host's account still counts the old shelf as stranded, so `host leave` does not end.
-
 ## Tests
 `TestALostFileThatIsStoredAgainUnderANewCodeNoLongerCountsAsLost` and `TestAFalseCopyUnderANewCodeDoesNotHideALostFile` in `internal/keeper/tests/store`.
-Expected failure: `TestTheLastHolderOfAFileThatIsStoredAgainUnderANewCodeMayLeave`.
-
-## Known issue
-If `holdfast verify` passes for the files, the volunteer can switch off.
+For `host leave`, `TestTheLastHolderOfAFileThatIsStoredAgainUnderANewCodeMayLeave`.

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -47,10 +48,13 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 		a.Standing = seen.Standing()
 	}
 	var unknown []group.ShelfID
+	copies := s.repair.NewCopySearch()
 	for _, shelf := range req.Shelves {
 		if rec, ok := s.Catalog.Group(shelf.Group); ok && v.CountsOn(h.Num, rec, shelf.Index) {
 			a.Needed++
-		} else if ok && rec.Contents.Files > 0 && v.Abandoned(rec) {
+		} else if abandoned := ok && rec.Contents.Files > 0 && v.Abandoned(rec); abandoned && s.isReplaced(v, copies, h, rec) {
+			a.Superseded++
+		} else if abandoned {
 			a.Stranded++
 		} else if !ok && v.HasShown(h.Num) {
 			unknown = append(unknown, shelf)
@@ -80,6 +84,12 @@ func (s *Service) lacksSuccessors(v *view.View, num group.HostNum) bool {
 	return slices.ContainsFunc(s.Catalog.RecordsOf(num), func(rec *group.Record) bool {
 		return len(others) < rec.Code.N || v.Closed && !v.Swarm.HasSuccessor(rec, rec.IndexOf(num))
 	})
+}
+
+// isReplaced reports whether each of a group's files is lost and has a whole copy in another, and a host has shown that it keeps no others there.
+func (s *Service) isReplaced(v *view.View, copies *repair.CopySearch, h catalog.Host, rec *group.Record) bool {
+	keepsMore := slices.ContainsFunc(s.Catalog.UnlistedIn(rec.ID), func(u catalog.Unlisted) bool { return u.Host == h.Num })
+	return v.HasShown(h.Num) && !keepsMore && !s.Catalog.IsCut(h.Num) && len(copies.Replaced(rec, seats.Needs(rec, v.Holder))) == rec.Contents.Files
 }
 
 // isSuperseded reports whether a host's shelf of an unknown group is empty, or else all that it keeps is on record, and every file

@@ -1,12 +1,10 @@
 package store_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -65,10 +63,8 @@ func TestTheLastHolderOfAFileThatIsStoredAgainUnderANewCodeMayLeave(t *testing.T
 			t.Fatalf("the file has no other copy, and the account is %+v", a)
 		}
 		s.PutData(s.F.Data)
-		var stuck error
 		if a := account(); a.Seats > 0 || a.Superseded != 1 {
-			stuck = fmt.Errorf("the account is %+v", a)
+			t.Errorf("the account is %+v", a)
 		}
-		knownbug.Shows(t, "B5181", stuck)
 	})
 }
