@@ -47,11 +47,3 @@ func (s *Store) rehearsing(ctx context.Context) context.Context {
 
 // search stands for the upload of a pipe, which could not be read again.
 func (s *Store) search(ctx context.Context, _ upload) error { return s.whyNotWalk(ctx) }
-
-// uploading returns the job that uploads a file for a name. In a dry run only its context holds that back, unless it is a pipe.
-func (s *Store) uploading(u upload) *Store {
-	if s.DryRun == nil || u.isStream() {
-		return s
-	}
-	return &Store{Term: s.Term, Remove: s.Remove, Except: s.Except}
-}

@@ -191,7 +191,7 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 	f.mount = renewNote(old.Meta[mountNote], f.mount)
 	f.read, f.mayChangeUnseen = time.Now(), s.mirrors && s.DryRun == nil && f.size() > 0 && !showsWrites(f.path)
 	opts := append(s.optionsFor(f.upload), client.WithSpareQuota(versionQuota+p.unnamed.Load()))
-	content, isOld, err := p.contentOf(verify.PassingSilentHosts(ctx), s.uploading(f.upload), f.upload, old.Content, opts)
+	content, isOld, err := p.contentOf(verify.PassingSilentHosts(ctx), s, f.upload, old.Content, opts)
 	if err != nil {
 		return err
 	}

@@ -95,9 +95,7 @@ func (p *proofs) contentOf(ctx context.Context, s *Store, u upload, old client.C
 			}
 			opts = append(opts, client.WithTerm(0)) // The name would refuse these bytes with a term.
 		}
-		if s.DryRun != nil && (u.size() > client.MaxPacked || s.Term.IsTemporary()) { // Any other upload stays in memory.
-			return content, false, s.search(ctx, u)
-		} else if content, err = p.client.UploadOpened(ctx, file, opts...); err == nil && same && u.hasChanged() {
+		if content, err = p.client.UploadOpened(ctx, file, opts...); err == nil && same && u.hasChanged() {
 			err = client.ErrChanged
 		}
 	}
