@@ -51,7 +51,7 @@ func TestDocumentsNameFilesThatExist(t *testing.T) {
 }
 
 var (
-	declaredCall   = regexp.MustCompile(`Path: "/v1/([\w/-]+)"`)
+	declaredCall   = regexp.MustCompile(`Path: "/v\d+/([\w/-]+)"`)
 	documentedCall = regexp.MustCompile("`([\\w/-]+)`")
 )
 
