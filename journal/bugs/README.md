@@ -81,7 +81,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
 | [B171](b171-late-answers-put-off-challenges.md) | a host that is slow to answer, or feigns it, is checked late, so its losses are found late | **partly fixed** |
 | [B172](b172-a-host-serves-only-keepers.md) | `stat` can count the slots of a host that serves the keepers and no readers, if other hosts vouch for it | **partly fixed** |
-| [B175](b175-a-wrong-clock-hides-an-old-loss.md) | if the keepers' clocks are put back while all are down, `status` gives a loss too small an age, though it warns | **partly fixed** |
+| [B175](b175-a-wrong-clock-hides-an-old-loss.md) | if every node is down while the keepers' clocks are put back, `status` gives a loss too small an age, though it warns | **partly fixed** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
 | [B186](b186-a-refused-shelf-held-up-another.md) | a shelf that the free hosts kept refusing held up the repair of another | fixed |
@@ -264,9 +264,9 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B712](b712-untrash-deleted-a-damaged-copy.md) | `untrash` deleted a damaged copy that had the pages which its slot lacked | fixed |
 | [B720](b720-status-said-that-stores-are-taken-with-no-quorum.md) | `status` said that stores are taken while the keepers had no quorum | fixed |
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
-| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
+| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | fixed |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
-| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hostile hosts can have honest hosts replaced | **open** |
+| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hostile hosts can give an honest host's seat to an accomplice | **partly fixed** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | fixed |
@@ -462,7 +462,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1506](b1506-a-copy-downloaded-old-hosts-slots.md) | with hosts of 0.1.0, an S3 copy could download every slot | fixed |
 | [B1520](b1520-a-broken-index-looked-whole.md) | an index that broke off looked whole over HTTP/1.0 | fixed |
 | [B1521](b1521-a-hung-disk-outlasts-the-timeout.md) | a hung file system or a stopped terminal outlasted `--timeout` | fixed |
-| [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` can send and charge unchanged files again, or time out on them | **partly fixed** |
+| [B1522](b1522-unchanged-files-were-charged-again.md) | while one of their hosts is down, `put --name` can send and charge unchanged files again, or time out on them | fixed |
 | [B1523](b1523-a-killed-remove-stored-its-own-names.md) | a killed `put --remove FILE` can leave the file under a hidden name, and then fails when it is run again | fixed |
 | [B1524](b1524-verify-spent-its-time-on-one-host.md) | `verify --timeout` exited 4 for a readable file while one holder was paused | fixed |
 | [B1525](b1525-an-md5-of-other-bytes.md) | `put --name` gave a file that changed the MD5 of other bytes | fixed |
@@ -484,7 +484,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1567](b1567-a-new-holder-that-vanishes-hides-an-old-loss.md) | `status` did not warn of an old loss whose new host vanished at once | fixed |
 | [B1580](b1580-a-short-list-of-names.md) | the list of names was short during a recovery (C5) | fixed |
 | [B1581](b1581-a-backup-beside-a-catalog-that-was-lost-before.md) | a catalog that had been lost before took no notice of versions that its backup wrote | fixed |
-| [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md) | if over half of the oldest hosts go at once, stores wait for them or for the admin | **limit** |
+| [B1582](b1582-stores-wait-once-most-witnesses-are-gone.md) | if over a third of the oldest hosts go at once, and over half in all, stores wait for them or for the admin | **limit** |
 | [B1583](b1583-a-brief-contact-lets-a-backup-store.md) | after a few seconds of contact with the hosts, restored keepers took files that the old ones denied | fixed |
 | [B1584](b1584-a-late-host-with-a-later-mark.md) | a late host that alone had heard of a lost catalog's last restart undid the recovery | fixed |
 | [B1585](b1585-an-old-keeper-undoes-a-resume.md) | one keeper of 779d6422 made resumed names unavailable | fixed |
@@ -588,7 +588,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2102](b2102-racing-names-passed-the-limit.md) | names that were made at once passed an operator's limit of 1,000 | fixed |
 | [B2103](b2103-emptied-hosts-of-the-last-release-vouched.md) | a witness that ran release 0.1.0 still vouched for the catalog after it had lost its disk | fixed |
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock could make new hosts count as old | fixed |
-| [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds share a slow source, and are late, if no other host states its link | **partly fixed** |
+| [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds share a slow source, and are late, if no other host states its link | fixed |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
 | [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock was fast, `stat` could give too late a bound for a proof that the keepers have forgotten | fixed |
 | [B2160](b2160-a-readable-file-was-called-lost.md) | `stat` said `lost` of a wrongly encoded file that `get` returns | fixed |
@@ -623,21 +623,21 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2261](b2261-brief-keepers-saw-a-third-of-a-silence.md) | a host that has lost its power is not repaired while its keeper changes every half minute | **partly fixed** |
 | [B2280](b2280-a-list-in-another-encoding.md) | a JSON list that was saved as Windows-1252 restored wrong paths | fixed |
 | [B2281](b2281-a-killed-get-left-its-part.md) | each killed `get -o` of up to 256 MiB left a hidden file for good | fixed |
-| [B2282](b2282-half-a-line-blocked-the-list.md) | half a line that could not be erased keeps `put --list` from running again | **partly fixed** |
+| [B2282](b2282-half-a-line-blocked-the-list.md) | half a line that could not be erased keeps `put --list` from running again | fixed |
 | [B2283](b2283-parts-spent-the-quota.md) | a large upload that meets the quota midway leaves its first parts charged | **partly fixed** |
 | [B2284](b2284-a-slow-put-listed-old-bytes-last.md) | overlapping runs of `put` ended the list with the old bytes | fixed |
 | [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that `put` once could not find or read fails a list for as long as it has no file at all | **partly fixed** |
-| [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` whose `--timeout` is too short for eight files at once stores none of them | **open** |
+| [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` whose `--timeout` is too short for eight files at once stores none of them | fixed |
 | [B2287](b2287-put-ran-out-of-descriptors.md) | `put` of a folder failed under `ulimit -n 64` | fixed |
-| [B2300](b2300-overrule-lost-the-catalog.md) | `keeper announce --overrule` lost the catalog if the member that was left was behind | **partly fixed** |
+| [B2300](b2300-overrule-lost-the-catalog.md) | `keeper announce --overrule` lost the catalog if the member that was left was behind | fixed |
 | [B2301](b2301-one-bad-disk-stopped-a-count.md) | one read-only disk kept every host of a `--count` from starting | fixed |
 | [B2302](b2302-a-count-left-a-killed-host-down.md) | `--count` left a killed host down, and one deleted folder broke `status` and `leave` | fixed |
-| [B2303](b2303-one-corrupt-inode-kept-a-node-down.md) | a corrupt inode of one of a node's top folders keeps it down | **partly fixed** |
+| [B2303](b2303-one-corrupt-inode-kept-a-node-down.md) | a corrupt inode of one of a keeper's top folders kept it down | fixed |
 | [B2304](b2304-no-way-back-after-a-change-of-members.md) | after a change of members a keeper could not go back to 0.1.0 | fixed |
 | [B2305](b2305-a-killed-put-holds-up-a-leave.md) | a killed `put` can keep other hosts from leaving, if one host never gets its slot | **partly fixed** |
 | [B2306](b2306-a-member-ran-on-without-its-data.md) | a member stayed ready after its `data` was deleted | fixed |
 | [B2307](b2307-overrule-brought-back-a-removed-keeper.md) | `keeper announce --overrule` brought back a keeper that its own folder had removed | fixed |
-| [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted too soon | **partly fixed** |
+| [B2308](b2308-a-host-that-left-a-count-joined-again.md) | a host that left a `--count` with `--no-wait` joins again under a new key, if its folder is deleted too soon | fixed |
 | [B2400](b2400-head-of-a-small-file-came-from-memory.md) | the gateway's `HEAD` of a small file in a name says 200 from memory, though its hosts are down | fixed |
 | [B2401](b2401-a-copy-gave-new-bytes-the-old-checksum.md) | a copy by `Change.From` gave new bytes the old checksum | fixed |
 | [B2402](b2402-a-second-put-got-past-the-check-of-paths.md) | a second `put --name --remove` of two folders gave a path to the file that had been refused it | fixed |
@@ -645,13 +645,13 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2430](b2430-an-idle-front-knew-only-its-first-keeper.md) | a front or gateway does not learn of added keepers, if those that it knows stop within ten seconds of their start | fixed |
 | [B2431](b2431-a-member-that-missed-two-changes.md) | a member that missed a change of members and its reversal took the catalog back | fixed |
 | [B2432](b2432-an-old-folder-knows-no-running-keeper.md) | a copy of the admin's folder can give no order once all the keepers that it knows are gone | fixed |
-| [B2433](b2433-status-may-not-name-the-awaited-keeper.md) | after a change of members, `status` does not always name the keeper that is awaited | **open** |
-| [B2434](b2434-a-keeper-that-is-brought-back-stays-stopped.md) | a removed keeper that still runs must be restarted if `--overrule` brings it back | **open** |
+| [B2433](b2433-status-may-not-name-the-awaited-keeper.md) | after a change of members, `status` does not always name the keeper that is awaited | fixed |
+| [B2434](b2434-a-keeper-that-is-brought-back-stays-stopped.md) | a removed keeper that still runs must be restarted if `--overrule` brings it back | fixed |
 | [B2435](b2435-the-old-release-refuses-a-changed-folder.md) | after a change of members, release 0.1.0 cannot read the admin's folder | no bug |
-| [B2460](b2460-a-lost-catalog-with-no-quorum.md) | keepers with an old or lost catalog and no quorum cannot say where a file is | **partly fixed** |
-| [B2461](b2461-the-judge-takes-two-losses-for-one.md) | the drill's judge can take two losses of a slot for one late repair | **open** |
+| [B2460](b2460-a-lost-catalog-with-no-quorum.md) | keepers with an old or lost catalog and no quorum cannot say where a file is | fixed |
+| [B2461](b2461-the-judge-takes-two-losses-for-one.md) | the drill's judge can take two losses of a slot for one late repair | **partly fixed** |
 | [B2462](b2462-a-trashed-shelf-outranks-its-successor.md) | if a backup of the keepers has run and the catalog is then lost, an honest host can be replaced by an earlier one | **open** |
-| [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blames the swarm for a replaced liar's upload, after a rollback | **open** |
+| [B2463](b2463-the-judge-blamed-a-replaced-liars-upload.md) | the drill's judge blames the swarm for a replaced liar's upload, after a rollback | fixed |
 | [B2490](b2490-leave-wrote-into-a-bare-mount-point.md) | `host leave` wrote into a mount point that lacked its disk, and said that the host was leaving | fixed |
 | [B2491](b2491-a-front-writes-over-a-lost-listing.md) | a running S3 front confirms writes over a lost node of the listing, which cannot be listed until a resume | fixed |
 | [B2492](b2492-one-lost-leaf-hid-a-whole-name.md) | one lost node of a name's listing stops `ls` and `get --name` until a resume, which can drop sound files if the top node is lost too | fixed |
@@ -662,7 +662,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2591](b2591-a-slow-link-loses-a-shelf.md) | an honest host loses a shelf if its link cannot carry the proofs within five minutes | **open** |
 | [B2592](b2592-the-judge-excuses-a-needed-slots-drop.md) | after a rollback, the drill's judge could miss the drop of a needed slot from a host that once lied | fixed |
 | [B2610](b2610-packs-were-sent-again-on-a-keepers-word.md) | on a slow link, `put --name` sends unchanged files again if only the keeper cannot reach one of their hosts | fixed |
-| [B2611](b2611-proofs-overran-the-rate.md) | under a low `--rate`, the proofs of `put --name` exceed it for a second at a time | **partly fixed** |
+| [B2611](b2611-proofs-overran-the-rate.md) | under a low `--rate`, the proofs of `put --name` exceed it for a second at a time | fixed |
 | [B2612](b2612-a-replaced-file-waited-for-unchanged-ones.md) | a replaced file with an old date waited behind unchanged ones | fixed |
 | [B2613](b2613-rclone-sync-deletes-what-cannot-be-read.md) | `rclone sync` from the gateway deletes its own copies of files whose hosts are away, and exits 0 | fixed |
 | [B2615](b2615-a-resume-starves-beside-a-writer.md) | `name resume` does not finish while an S3 front writes onto the lost listing, and blames the keepers | fixed |
@@ -673,7 +673,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2660](b2660-a-resume-after-a-change-of-key-dropped-sound-keys.md) | after a change of key, one lost leaf made `name resume` drop sound keys | fixed |
 | [B2680](b2680-a-proof-was-late-while-keepers-were-cut-off.md) | a slot can go unchecked for over 20 minutes while keepers are cut off | **open** |
 | [B2681](b2681-sure-but-not-yet-not-found.md) | an ID that was never stored can be `unavailable`, though `status` says that the keepers know of every file | **open** |
-| [B2682](b2682-a-second-copy-after-an-old-catalog.md) | a file that is stored again after an old or lost catalog can get a second copy | **open** |
+| [B2682](b2682-a-second-copy-after-an-old-catalog.md) | a file that is stored again after an old or lost catalog can get a second copy | fixed |
 | [B2683](b2683-an-offer-panicked-on-a-group-sealed-empty.md) | an offer failed with a panic if the keeper's latest group had been sealed empty | fixed |
 | [B2720](b2720-keys-were-published.md) | keys were published by pipes, the gateway and S3, and chains' keys by `put` | fixed |
 | [B2740](b2740-a-mirror-can-miss-an-overwrite.md) | a mirror that goes by size and date keeps the old bytes of an object that it copied during an overwrite | **limit** |
@@ -691,18 +691,18 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2842](b2842-keepers-gave-up-their-work-on-full-links.md) | keepers gave up their work, several at once, when repairs filled the hosts' links | fixed |
 | [B2843](b2843-test-reads-kept-slow-links-full.md) | test reads filled slow links, and each that was late ordered another | fixed |
 | [B2844](b2844-a-blind-keeper-believes-lying-probers.md) | a keeper that is cut off from most hosts believes the liars among the few that it reaches | **open** |
-| [B2845](b2845-holes-of-a-late-listed-file-cost-seats.md) | a file that the keepers learn of late, and cannot rebuild, can have sound hosts replaced | **open** |
+| [B2845](b2845-holes-of-a-late-listed-file-cost-seats.md) | a file that the keepers learn of late, and cannot rebuild, can have sound hosts replaced | fixed |
 | [B2880](b2880-a-lost-catalog-forgets-an-invitation.md) | after a lost catalog, an upgraded network stored with no limit and without its admin's word on sides | fixed |
 | [B2881](b2881-no-repair-onto-a-private-address.md) | in a public network a lost slot is not rebuilt, if the only hosts that could take it have private addresses | fixed |
 | [B2882](b2882-an-old-folder-whose-code-the-sides-do-not-fit.md) | an old copy of the admin's folder cannot overrule, if the swarm's sides do not fit its code | fixed |
 | [B2900](b2900-keys-passed-in-letters-and-some-tars.md) | keys passed the search in letters, and in some plain tars | fixed |
 | [B2901](b2901-a-secret-in-a-terse-note.md) | a secret in a note that neither begins nor is named like one is stored | **limit** |
-| [B3000](b3000-one-invitation-waits-for-sides.md) | an upgraded network with one invitation takes no store after a lost catalog, until its admin signs that it has no sides | **open** |
+| [B3000](b3000-one-invitation-waits-for-sides.md) | an upgraded network with one invitation takes no store after a lost catalog, until its admin signs that it has no sides | fixed |
 | [B3020](b3020-a-suspended-host-can-keep-its-seats.md) | a suspended host that serves again keeps its seats, though P224 says that they all move | fixed |
-| [B3040](b3040-the-judge-blames-a-name-for-a-total-rollback.md) | the drill's judge blames a name for a rollback of every node | **open** |
+| [B3040](b3040-the-judge-blames-a-name-for-a-total-rollback.md) | the drill's judge blames a name for a rollback of every node | fixed |
 | [B3041](b3041-the-judge-misses-a-brief-holder.md) | the drill's judge took a stand-in for robbed, if its successor lost the seat within seconds | fixed |
 | [B3042](b3042-a-seat-moves-after-two-short-outages.md) | after a lost catalog, a holder could be given holes that it did not have, and lose its seat for them | fixed |
-| [B3140](b3140-a-relayed-store-starts-slowly-on-a-slow-uplink.md) | on an uplink of 1 Mbit/s a relayed store loses about a minute at its start | **partly fixed** |
+| [B3140](b3140-a-relayed-store-starts-slowly-on-a-slow-uplink.md) | on an uplink of 1 Mbit/s a relayed store loses about a minute at its start | fixed |
 | [B3141](b3141-relayed-stores-miss-their-promised-speed.md) | with Ethernet's packets a relayed store was slower than promised, and 1 Gbit/s gained nothing | **partly fixed** |
 | [B3170](b3170-the-forecast-ignores-processors.md) | on machines that are short of processor, a large loss can be repaired late, and fetches can be slow meanwhile | **open** |
 | [B3250](b3250-a-retried-upload-is-dated-late.md) | an S3 sync can miss a file that is rewritten just as its upload begins | **limit** |
@@ -712,7 +712,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3262](b3262-a-bound-on-proofs-spanned-a-time-with-no-keeper.md) | if the keepers' clocks are put back while all are down, `stat` could say `held` of slots that have long had no proof | fixed |
 | [B3280](b3280-a-gateway-that-started-first-knew-no-hosts.md) | a gateway that started before the hosts could not read without keepers, though its config named hosts | fixed |
 | [B3281](b3281-host-leave-waited-for-a-successor-out-of-reach.md) | `host leave` waited in silence for a successor that it could not call | fixed |
-| [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | after a lost catalog, a host that lacks some slots can be replaced before it is told to rebuild them | **open** |
+| [B3300](b3300-a-holder-with-holes-is-passed-over-after-a-scan.md) | after a lost catalog, a host that lacks some slots can be replaced before it is told to rebuild them | fixed |
 | [B3340](b3340-a-file-from-a-closed-gap-replaced-another.md) | a restore put one file over another, and exited 0 | fixed |
 | [B3370](b3370-a-crowd-makes-two-copies-as-witnesses-return.md) | a crowd that stores one file just after the witnesses have returned makes two copies | fixed |
 | [B3372](b3372-a-host-makes-way-and-takes-no-seat.md) | a host can be told to hand over a stray to make way for a lost seat, and then not get that seat | fixed |
@@ -721,7 +721,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3392](b3392-a-plain-keeper-forgets-with-the-members.md) | a keeper that had seen later writes said `not_found` with the others | fixed |
 | [B3393](b3393-a-holder-is-replaced-after-the-keepers-trouble.md) | a holder that has filled its holes can lose its seat once the catalog can be written again | fixed |
 | [B3394](b3394-a-refused-store-ends-a-pause-late.md) | a refused store could end one pause after its half minute | fixed |
-| [B3430](b3430-the-model-starves-all-keepers-but-one.md) | `drill model` lets only one keeper use each host, except after a large loss | **open** |
+| [B3430](b3430-the-model-starves-all-keepers-but-one.md) | `drill model` lets only one keeper use each host, except after a large loss | fixed |
 | [B3490](b3490-a-restore-took-three-times-its-memory.md) | on a fast link a restore took up to three times its promised memory | fixed |
 | [B3491](b3491-a-late-stripe-made-the-uplink-seem-fast.md) | one late stripe could make a slow uplink seem fast, and a store then sent its files three times over | fixed |
 | [B3492](b3492-relays-that-never-answer-can-cost-a-minute.md) | relays that never answered now and then cost a store over 20 seconds | fixed |
@@ -730,7 +730,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3690](b3690-a-sum-outlasted-its-epoch.md) | a sum that was held back until a new epoch still made its slots held | fixed |
 | [B3691](b3691-a-broken-sum-forced-proofs-for-free.md) | a host that stalled or broke off its sum got Merkle proofs past the keeper's pacing | fixed |
 | [B3692](b3692-forcing-proofs-delays-a-hosts-challenges.md) | with compact proofs (sums), hosts that insist on full ones are checked late | **open** |
-| [B3693](b3693-the-tagged-share-stays-under-one.md) | `tagged_share` in `status` stays under 1 while files are being stored | **open** |
+| [B3693](b3693-the-tagged-share-stays-under-one.md) | nothing in `status` showed that an epoch was tagged while files were being stored | fixed |
 | [B3694](b3694-tags-alone-prove-a-sparse-file.md) | a host's tags alone often proved a file with long runs of zeros | fixed |
 | [B3710](b3710-a-temporary-slot-passed-verify-for-a-permanent-one.md) | a temporary slot passed `verify --proofs-only` for a permanent one | fixed |
 | [B3830](b3830-a-long-tmpdir-hid-a-running-host.md) | `host status` took a running host to be stopped, if both its folder's path and `TMPDIR` were long | fixed |
@@ -746,20 +746,20 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3970](b3970-an-ended-group-got-files-and-no-seats.md) | a keeper with a failing index gave an ended group files and no seats | fixed |
 | [B3971](b3971-a-full-scan-leaves-too-little-of-the-deadline.md) | a loss just before a lost catalog is repaired late, if the free hosts lie or are slow | **open** |
 | [B3972](b3972-a-lost-catalog-forgets-a-hosts-downtime.md) | a lost catalog forgets that a host is mostly down, so its slots are repaired late | **open** |
-| [B3973](b3973-a-seat-goes-from-one-mostly-down-host-to-another.md) | when most hosts are mostly down, a repair can go from one of them to another | **open** |
-| [B3974](b3974-a-host-that-turns-slow-while-keepers-are-cut-off.md) | a host that becomes very slow while all keepers are cut off from it can be replaced | **open** |
-| [B3975](b3975-a-refusers-seat-goes-to-the-host-that-the-client-avoids.md) | two hostile hosts can fail a store, if one refuses it and the other takes its place | **open** |
-| [B3976](b3976-a-forger-keeps-its-hole-in-a-falsely-acknowledged-file.md) | a liar whose ban waits keeps its slot of a file that a stolen key acknowledged, so that slot is not repaired | **open** |
-| [B3977](b3977-invited-liars-are-asked-before-an-honest-guest.md) | invited hosts that have failed a rebuild are asked again before other hosts, so a repair can be late | **open** |
-| [B3978](b3978-liars-whose-bans-wait-keep-seats-moving.md) | liars whose bans wait for the admin can keep shelves moving without end | **open** |
+| [B3973](b3973-a-seat-goes-from-one-mostly-down-host-to-another.md) | when most hosts are mostly down, a repair can go from one of them to another | fixed |
+| [B3974](b3974-a-host-that-turns-slow-while-keepers-are-cut-off.md) | a host that becomes very slow while all keepers are cut off from it can be replaced | fixed |
+| [B3975](b3975-a-refusers-seat-goes-to-the-host-that-the-client-avoids.md) | two hostile hosts can fail a store, if one refuses it and the other takes its place | fixed |
+| [B3976](b3976-a-forger-keeps-its-hole-in-a-falsely-acknowledged-file.md) | a liar whose ban waits keeps its slot of a file that a stolen key acknowledged, so that slot is not repaired | fixed |
+| [B3977](b3977-invited-liars-are-asked-before-an-honest-guest.md) | invited hosts that have failed a rebuild are asked again before other hosts, so a repair can be late | fixed |
+| [B3978](b3978-liars-whose-bans-wait-keep-seats-moving.md) | liars whose bans wait for the admin can keep shelves moving without end | fixed |
 | [B3979](b3979-the-warning-of-a-late-loss-lapsed-at-the-verdict.md) | the warning of a late repair lapsed as the lost host was declared gone | fixed |
-| [B3980](b3980-the-judge-dates-a-restart-by-its-end.md) | the drill's judge blames a host that was down for over an hour for keeping a vanished client's slot | **open** |
-| [B3981](b3981-the-judge-takes-a-silent-stray-for-the-holder.md) | the drill's judge takes a silent host with a stray shelf for a seat's holder | **open** |
-| [B3982](b3982-a-thiefs-order-that-half-failed-is-not-recorded.md) | the drill does not record a thief's order that a host carried out, but answered with an error | **open** |
-| [B3983](b3983-one-lucky-store-is-the-judges-witness.md) | the drill's judge takes one store that got through for a sign that the swarm had hosts for any | **open** |
-| [B4010](b4010-a-tricklers-successor-died-at-once.md) | a repair was late when a very slow host's replacement died at once | **open** |
-| [B4011](b4011-a-starved-drill-dates-repairs-late.md) | a starved drill dates repairs late, and then blames `status` | **open** |
-| [B4040](b4040-a-leave-waits-for-an-invited-host-unsaid.md) | `host leave` asks for more hosts when only an invited one would do, and the admin is not told | **open** |
+| [B3980](b3980-the-judge-dates-a-restart-by-its-end.md) | the drill's judge blames a host that was down for over an hour for keeping a vanished client's slot | fixed |
+| [B3981](b3981-the-judge-takes-a-silent-stray-for-the-holder.md) | the drill's judge takes a silent host with a stray shelf for a seat's holder | fixed |
+| [B3982](b3982-a-thiefs-order-that-half-failed-is-not-recorded.md) | the drill does not record a thief's order that a host carried out, but answered with an error | fixed |
+| [B3983](b3983-one-lucky-store-is-the-judges-witness.md) | the drill's judge takes one store that got through for a sign that the swarm had hosts for any | fixed |
+| [B4010](b4010-a-tricklers-successor-died-at-once.md) | a repair was late when a very slow host's replacement died at once | no bug |
+| [B4011](b4011-a-starved-drill-dates-repairs-late.md) | a starved drill dates repairs late, and then blames `status` | fixed |
+| [B4040](b4040-a-leave-waits-for-an-invited-host-unsaid.md) | `host leave` asks for more hosts when only an invited one would do, and the admin is not told | fixed |
 | [B4041](b4041-usage-omits-the-allowance.md) | `usage` did not show the allowance for temporary files | fixed |
 | [B4042](b4042-the-package-lacks-files-that-its-guides-name.md) | the Debian package lacked the README, and the alert rules that its guides link to | fixed |
 | [B5001](b5001-the-admin-took-a-restarting-keeper-for-none.md) | the admin's commands took a restarting keeper for none | fixed |
@@ -767,11 +767,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5003](b5003-apt-never-upgraded-the-package.md) | `apt install` of a later package left the old programs, and exited 0 | fixed |
 | [B5010](b5010-seats-with-no-host-stopped-all-repair.md) | seats that no host could take stopped all repair behind them, and files were lost | fixed |
 | [B5011](b5011-old-trash-stopped-repair.md) | while one of two keepers is down for over a day of outages, old trash can take the room for repairs | **partly fixed** |
-| [B5012](b5012-a-starvers-seats-are-late-among-homes.md) | while hosts often reboot and sleep, one that starves its readers can be replaced late | **open** |
-| [B5013](b5013-a-crowd-of-readers-costs-seats.md) | a crowd of readers on slow links can have honest hosts replaced and suspended | **open** |
+| [B5012](b5012-a-starvers-seats-are-late-among-homes.md) | while hosts often reboot and sleep, one that starves its readers can be replaced late | **partly fixed** |
+| [B5013](b5013-a-crowd-of-readers-costs-seats.md) | a crowd of readers on slow links can have honest hosts replaced and suspended | fixed |
 | [B5014](b5014-status-and-previews-disagreed-with-admission.md) | `bytes_admissible` and the admin's previews disagreed with admission | fixed |
-| [B5015](b5015-left-over-shelves-wait-for-good.md) | with sides, `host leave` can wait for good after `untrash`, or on a side with few hosts, and `status` does not warn | **open** |
-| [B5016](b5016-a-handover-in-a-group-that-lacks-seats.md) | a host that returns can be told to trash its old shelf while that file has no slots to spare | **open** |
+| [B5015](b5015-left-over-shelves-wait-for-good.md) | with sides, `host leave` can wait for good after `untrash`, or on a side with few hosts, and `status` does not warn | fixed |
+| [B5016](b5016-a-handover-in-a-group-that-lacks-seats.md) | a host that returns can be told to trash its old shelf while that file has no slots to spare | fixed |
 | [B5020](b5020-an-ended-object-was-still-listed.md) | an ended object was still listed, so `rclone move` deleted the only copy | fixed |
 | [B5021](b5021-a-permanent-path-gained-a-term.md) | a permanent path was given a term, and expired | fixed |
 | [B5022](b5022-the-guard-passed-keys-that-it-lists.md) | the guard published keys that its guide lists | fixed |
@@ -789,14 +789,14 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5041](b5041-a-sound-catalog-could-be-given-up-just-after-a-removal.md) | just after `keeper remove`, `status` asked for `end-wait --yes`, and `--restored` was not refused | fixed |
 | [B5042](b5042-operators-forgot-the-members-in-reserve.md) | operators forgot the members in reserve, and were cut off for good | fixed |
 | [B5043](b5043-refused-temporary-stores-starved-permanent-ones.md) | refused temporary stores starved the permanent ones of the same client | fixed |
-| [B5044](b5044-a-silent-host-delays-names-with-no-keeper.md) | with no keeper, one silent host makes `ls` of a name take over a minute, or time out | **open** |
-| [B5045](b5045-a-full-gap-stops-all-writes.md) | once too much has been written into a lost part of a name's listing, the whole name takes no more writes | **open** |
+| [B5044](b5044-a-silent-host-delays-names-with-no-keeper.md) | with no keeper, one silent host makes `ls` of a name take over a minute, or time out | fixed |
+| [B5045](b5045-a-full-gap-stops-all-writes.md) | once too much has been written into a lost part of a name's listing, the whole name takes no more writes | fixed |
 | [B5046](b5046-a-backup-of-the-admins-folder.md) | a backup of the admin's folder could sign nothing while a keeper that was added later was down | fixed |
 | [B5047](b5047-quota-that-is-spent-for-nothing.md) | a mirror that keeps failing is charged at each run, and deletions one by one beyond the quota end after about 1,500 paths | **partly fixed** |
 | [B5048](b5048-callers-of-one-go-client.md) | in Go, a call could take another caller's failure, outlast its context, or conflict with its own base | fixed |
 | [B5049](b5049-a-removal-beside-a-busy-writer.md) | beside a busy writer, `rm` or a mirror in a very large name took minutes, and stalled that writer | fixed |
-| [B5050](b5050-an-old-host-and-a-returning-disk.md) | after all keepers restart, `status` no longer warns of a host whose program is too old | **partly fixed** |
-| [B5051](b5051-no-relays-among-nearby-hosts.md) | among nearby hosts of a private network, `put` sends nearly four times the file, however slow its uplink | **open** |
+| [B5050](b5050-an-old-host-and-a-returning-disk.md) | after all keepers restart, `status` no longer warns of a host whose program is too old | fixed |
+| [B5051](b5051-no-relays-among-nearby-hosts.md) | among nearby hosts of a private network, `put` sends nearly four times the file, however slow its uplink | fixed |
 | [B5060](b5060-a-full-server-walked-its-callers.md) | a full server walked every caller's address for each new connection | fixed |
 | [B5061](b5061-the-model-hides-uneven-seats.md) | `drill model` made repair among home machines look about twice as quick as it would be | fixed |
 | [B5062](b5062-linux-cut-prefetches-short.md) | Linux cut each prefetch short on a disk with a low limit | fixed |
@@ -809,16 +809,16 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5124](b5124-ended-files-raised-the-alert-for-unreadable-ones.md) | after a lost catalog, files that had ended raised the alert for unreadable ones | fixed |
 | [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move` with `--checksum` or `--size-only` deletes the last copy of an object that the network has lost | **open** |
 | [B5126](b5126-an-ended-object-came-back-with-a-later-copy.md) | an ended object came back when its bytes were stored under another key | fixed |
-| [B5127](b5127-an-empty-object-never-ends.md) | an empty object in a bucket with a term never ends | **open** |
+| [B5127](b5127-an-empty-object-never-ends.md) | an empty object in a bucket with a term never ends | fixed |
 | [B5128](b5128-an-earlier-copy-ended-a-live-object-after-a-restore.md) | after a restore, an earlier copy's end made a live object absent | fixed |
 | [B5129](b5129-waiting-temporary-puts-took-every-turn.md) | temporary PUTs that waited for room took every turn of a front | fixed |
 | [B5130](b5130-an-ended-object-flickered.md) | after a keeper's restart, an ended object went from 404 to 200 and back | fixed |
-| [B5150](b5150-a-restore-into-a-folder-with-no-record.md) | `get --name` can mix two states, with exit 0, if an old version's files were moved into a restored folder, or have changed since | **partly fixed** |
-| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` in a container can remove an unmounted disk's files from the name, if the source lies as deep on the disk as beneath it | **partly fixed** |
+| [B5150](b5150-a-restore-into-a-folder-with-no-record.md) | `get --name` can mix two states, with exit 0, if an old version's files were copied into its folder without their attributes | **partly fixed** |
+| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` in a container can remove an unmounted disk's files from the name, if the source lies as deep on the disk as beneath it | fixed |
 | [B5152](b5152-a-mirror-misses-a-hidden-mapping.md) | `put --mirror` missed writes through `mmap` by another user or container, and could store a state that never existed | fixed |
 | [B5153](b5153-a-key-leaves-if-a-complete-omits-a-part.md) | a private key can be published through S3, if a large upload has a part in the middle of the key and is completed without it | **partly fixed** |
 | [B5154](b5154-a-permanent-put-names-an-end.md) | the answer to an S3 PUT could give an expiry date for an object that stays for good | fixed |
-| [B5155](b5155-a-dry-run-does-not-ask-for-room.md) | `put --dry-run` says "would store" of a file that the quota or the allowance will refuse | **open** |
+| [B5155](b5155-a-dry-run-does-not-ask-for-room.md) | `put --dry-run` says "would store" of a file that the quota or the allowance will refuse | fixed |
 | [B5160](b5160-revoking-a-successor-signed-no-checkpoint.md) | `operator revoke` of a successor's key signed no checkpoint, and exited 0 | fixed |
 | [B5161](b5161-a-host-that-was-off-never-found-new-keepers.md) | a host that was off while its keepers were replaced never joined again | fixed |
 | [B5162](b5162-a-late-keeper-lost-the-recovered-catalog-again.md) | a keeper that was restored after the others lost the recovered catalog again | fixed |
@@ -826,24 +826,24 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5164](b5164-end-wait-took-the-keepers-silence-for-the-hosts.md) | `end-wait` took the keepers' own silence for the hosts' | fixed |
 | [B5165](b5165-status-missed-a-member-whose-writes-stalled.md) | `status` did not warn of a member that got heartbeats and no writes | fixed |
 | [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file could pass the keepers' checks as a permanent one | fixed |
-| [B5181](b5181-a-file-stored-again-under-a-new-code.md) | a lost file that is stored again after a change of code still counts as unreadable, and its last old host cannot leave | **open** |
+| [B5181](b5181-a-file-stored-again-under-a-new-code.md) | the last old host of a lost file that was stored again under a new code cannot leave | fixed |
 | [B5182](b5182-a-restart-without-a-quorum-forgot-the-copies.md) | a keeper with no quorum forgot its copies at a restart, and files were then lost | fixed |
-| [B5183](b5183-an-ended-file-comes-back-for-good.md) | after a lost catalog, one old piece of an expired file can come back for good, and keep its host from leaving | **open** |
+| [B5183](b5183-an-ended-file-comes-back-for-good.md) | after a lost catalog, one old piece of an expired file can come back for good, and keep its host from leaving | fixed |
 | [B5184](b5184-a-full-keeper-does-not-copy-its-last-files.md) | a lone keeper that restarts with a full disk does not repair the last files that it acknowledged, until the disk has room | **open** |
 | [B5200](b5200-a-large-host-could-not-show-its-shelves.md) | a host with over about 1,940 shelves could not bring a lost catalog back | fixed |
 | [B5201](b5201-lost-shelves-were-a-storm-for-good.md) | shelves that nobody could rebuild made a storm for good, so nothing was tagged or relayed again | fixed |
 | [B5202](b5202-refused-shelves-took-all-of-a-hosts-turns.md) | shelves that a host refused for want of room took all of its turns, and files that would have fitted were lost | fixed |
 | [B5203](b5203-put-stored-the-clients-marks.md) | `put` took the client's own `.marks` file for data, and failed a mirror of the config's folder | fixed |
-| [B5204](b5204-a-dead-host-outlasts-a-lone-members-restarts.md) | while the only voting keeper restarts several times a minute, a dead host is not given up, so its slots are repaired late | **partly fixed** |
+| [B5204](b5204-a-dead-host-outlasts-a-lone-members-restarts.md) | while the only voting keeper restarts several times a minute, a dead host is not given up, so its slots are repaired late | fixed |
 | [B5320](b5320-unequal-hosts-outlasted-the-forecast.md) | among unequal hosts, keepers admitted more than would heal in time | fixed |
 | [B5340](b5340-a-storms-polls-load-the-hosts.md) | `drill storm` loads the hosts with its own polls, and counts their lag as heal time | fixed |
 | [B5341](b5341-queued-seats-go-to-slow-hosts.md) | a storm's queued seats go to slow hosts, and are later rebuilt many times over | fixed |
-| [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md) | rclone before 1.63, or with `--inplace`, can destroy the last good copy of a lost object when it copies from the bucket | **open** |
-| [B5361](b5361-rclone-takes-an-object-for-an-empty-folder.md) | `rclone sync` from a key that is both an object and a folder can delete local files, if its HEAD fails | **partly fixed** |
+| [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md) | rclone with `--inplace`, or an old one that has no MD5 to go by, can destroy the last good copy of a lost object when it copies from the bucket | **partly fixed** |
+| [B5361](b5361-rclone-takes-an-object-for-an-empty-folder.md) | `rclone sync` from a key that is both an object and a folder can delete local files, if a proxy fails its HEAD | **partly fixed** |
 | [B5380](b5380-a-restore-advised-deleting-a-last-copy.md) | `get --name` told the owner to delete the only copy of a file | fixed |
 | [B5381](b5381-a-restore-waited-for-a-keeper.md) | with no keeper, one file of the user's made `get --name NAME@N` take minutes, or fail | fixed |
 | [B5382](b5382-a-dry-run-refused-what-fits.md) | `put --dry-run` refused runs that fit easily | fixed |
-| [B5383](b5383-a-mirror-in-a-sandbox-misses-a-disk.md) | `put --mirror` can remove an unmounted disk's files from the name, if it runs in a container and the last mirror did not, or the reverse | **partly fixed** |
+| [B5383](b5383-a-mirror-in-a-sandbox-misses-a-disk.md) | `put --mirror` can remove an unmounted disk's files from the name, if it runs in a container and the last mirror did not, or the reverse | fixed |
 | [B5384](b5384-mirrors-were-refused-with-no-disk-missing.md) | mirrors were refused until an `rm`, with no disk missing | fixed |
 | [B5385](b5385-an-empty-file-was-never-left-over.md) | a restore into a folder with no record mixed two states if the left-over file was empty | fixed |
 | [B5440](b5440-robberies-that-passed-for-levelling.md) | the drill's judge took six robberies for levelling | fixed |
@@ -851,10 +851,24 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5450](b5450-a-keeper-that-was-far-behind-kept-its-work.md) | a keeper that was far behind on proofs kept its work | fixed |
 | [B5451](b5451-a-bulk-stat-waited-for-one-host-at-every-file.md) | after all keepers restarted, a bulk `stat` waited for a stalling host at every file | fixed |
 | [B5452](b5452-one-tiny-disk-stopped-all-stores.md) | one host that stated a tiny disk stopped all stores of a small network | fixed |
-| [B5453](b5453-a-slow-keeper-takes-its-work-back-at-once.md) | a keeper that is too slow for its proofs takes its work back within seconds | **open** |
-| [B5454](b5454-seats-queue-for-one-quick-host.md) | if only a few quick hosts have room, a storm waits for them while slow hosts stand idle | **open** |
+| [B5453](b5453-a-slow-keeper-takes-its-work-back-at-once.md) | a keeper that is too slow for its proofs takes its work back within seconds | fixed |
+| [B5454](b5454-seats-queue-for-one-quick-host.md) | if only a few quick hosts have room, a storm waits for them while slow hosts stand idle | fixed |
 | [B5460](b5460-the-judge-misses-a-seat-held-before-the-first-report.md) | the drill's judge takes levelling for robbery, if the standby had its seat before a file's first report | fixed |
-| [B5461](b5461-a-rebuild-gives-up-on-a-late-last-source.md) | a file that is down to k slots is not rebuilt while one of their hosts answers minutes late | **open** |
+| [B5461](b5461-a-rebuild-gives-up-on-a-late-last-source.md) | a file that is down to k slots is not rebuilt while one of their hosts answers minutes late | fixed |
+| [B5500](b5500-moves-of-good-shelves-took-the-room-for-losses.md) | in a full network, signing sides can use up the room for repairs | fixed |
+| [B5530](b5530-a-rehearsal-blocked-the-real-config.md) | a rehearsed restore stopped the names of the config that it had used, on the real network | fixed |
+| [B5531](b5531-a-dead-keeper-became-the-only-member.md) | `keeper members 1` made a dead keeper the only member, as `keeper remove` had advised | fixed |
+| [B5532](b5532-no-warning-of-silent-witnesses.md) | `status` did not say that too many witnesses were silent, until they had been given up | fixed |
+| [B5533](b5533-the-witnesses-shrank-after-an-outage.md) | after a wide outage the hosts that had stayed became the only witnesses, so one death stopped stores and names | fixed |
+| [B5534](b5534-a-dead-host-got-its-successors-proof.md) | `stat` could give a dead host its successor's last proof | fixed |
+| [B5560](b5560-a-search-that-timed-out-denied-a-name.md) | with no keeper, a search that only timed out said that no host had a version of the name | fixed |
+| [B5561](b5561-a-timeout-during-a-read-was-exit-1.md) | a `put` whose time ran out while it read a file failed that as `failed`, and not as `busy` | fixed |
+| [B5562](b5562-two-restores-mixed-their-versions.md) | two restores into one folder both exited 0, and left a mix of two versions | fixed |
+| [B5590](b5590-a-restored-file-was-moved-back-and-lost.md) | rclone deleted a file that it had restored from a temporary object, when it was to store that for good | fixed |
+| [B5591](b5591-early-parts-filled-a-small-tmpdir.md) | parts that came early could fill a small `TMPDIR` | fixed |
+| [B5592](b5592-hosts-in-one-pool-were-counted-twice.md) | the free space of a Btrfs or ZFS pool was counted once for each host in it | fixed |
+| [B5593](b5593-a-moved-file-kept-its-old-term.md) | `rclone move` of a file with unchanged bytes deleted it, and its object kept the old end | fixed |
+| [B5594](b5594-a-lost-object-passed-for-sound-while-keepers-restarted.md) | while keepers restarted, a plain `rclone move` deleted the last copy of a lost object | fixed |
 | [B5650](b5650-an-expected-failure-did-not-show.md) | CI failed because the expected failure of B490 did not show in one run | fixed |
 | [B5651](b5651-forgotten-rebuilds-stopped-repair.md) | early rebuilds that a keeper forgot kept their hosts from all repair for a deadline | fixed |
 | [B5652](b5652-a-new-client-stalled-on-old-hosts.md) | a client of 0.2.0 could not make a relayed store through hosts of 9bc13c75 | fixed |
