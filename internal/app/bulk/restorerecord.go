@@ -22,6 +22,8 @@ import (
 const (
 	// The record is an attribute of the folder, so that the folder has only the version's files. Where it cannot be, it is a file.
 	recordAttribute, recordFile = "user.holdfast.restored", ".holdfast-restored"
+	// maxAttribute is the most bytes that Linux allows on any disk.
+	maxAttribute = 64 << 10
 )
 
 // restoredFrom says that a folder may have the files of a version whose keys begin with Prefix, each without the folders in Stripped.
@@ -60,7 +62,7 @@ func recordFileIn(dir string) string {
 }
 
 func readRecord(dir string) (record []restoredFrom, err error) {
-	text := folderAttribute(dir, recordAttribute)
+	text := attribute(dir, recordAttribute, maxAttribute)
 	if name := recordFileIn(dir); name != "" {
 		text, err = os.ReadFile(within(dir, name))
 	}
@@ -80,7 +82,7 @@ func writeRecord(dir string, record []restoredFrom) error {
 	name := recordFileIn(dir)
 	if err != nil {
 		return err
-	} else if name == "" && setFolderAttribute(dir, recordAttribute, text) == nil {
+	} else if name == "" && setAttribute(dir, recordAttribute, text) == nil {
 		return syncFolder(dir)
 	} else if err := disk.WriteFile(disk.Existing(dir), cmp.Or(name, recordFile), text); !errors.Is(err, fs.ErrPermission) {
 		return err
@@ -96,8 +98,8 @@ func (n *NameRestore) restoring(folder string) restoredFrom {
 // claimFolder refuses a folder with files that are left over, and otherwise records this restore. A gap may hide whether a
 // file is left over. It then keeps the earlier record too, and reports false.
 func (n *NameRestore) claimFolder(ctx context.Context) (sure bool, err error) {
-	if err := os.MkdirAll(n.Into, 0o777); err != nil {
-		return false, fmt.Errorf("%w; %s", err, intoAdvice)
+	if err := n.lock(ctx, ""); err != nil {
+		return false, err
 	} else if sure, err = n.checkNoneLeftOver(ctx); err != nil {
 		return false, err
 	}
@@ -128,10 +130,15 @@ func (n *NameRestore) record(ctx context.Context, folder string, replaces bool) 
 		return fmt.Errorf("record what is restored: %w; %s", err, intoAdvice)
 	}
 	// No file can be written here either, but the folders that are there may be this user's.
-	entries, err := os.ReadDir(dir)
+	return n.eachWrittenIn(ctx, folder, func(below string) error { return n.record(ctx, below, replaces) })
+}
+
+// eachWrittenIn calls do for the folders within one that are on the disk, and that this restore may have files for.
+func (n *NameRestore) eachWrittenIn(ctx context.Context, folder string, do func(below string) error) error {
+	entries, err := os.ReadDir(within(n.Into, folder))
 	for i := 0; err == nil && i < len(entries); i++ {
 		if below := folder + entries[i].Name() + "/"; entries[i].IsDir() && n.writesInto(ctx, below) { // A link may lead out.
-			err = n.record(ctx, below, replaces)
+			err = do(below)
 		}
 	}
 	return err
