@@ -35,6 +35,7 @@ func TestASwarmThatIsFullCanStillReplaceAHost(t *testing.T) {
 		if files := s.AnyStatus().Files; files < 5 { // of the 7 that would leave the reserve, at best
 			t.Errorf("the swarm took only %d files", files)
 		}
+		s.FillWith(rig.OwnGroup / 8) // A swarm that refuses a large file may have room for small ones even after the loss, and is then not full.
 		s.Hosts[0].Stop()
 		time.Sleep(time.Duration(s.Deadline))
 		status := s.AnyStatus()
@@ -42,7 +43,7 @@ func TestASwarmThatIsFullCanStillReplaceAHost(t *testing.T) {
 			t.Errorf("a deadline after a host has left, %d slots are lost", status.SlotsLost)
 		}
 		if status.Storing || !status.Full || !slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "room") }) {
-			t.Errorf("status does not say that the swarm is full: %q", status.Warnings)
+			t.Errorf("status does not say that the swarm is full, with %d files and %d bytes to admit: %q", status.Files, status.BytesAdmissible, status.Warnings)
 		}
 	})
 }

@@ -131,10 +131,13 @@ func (s *Swarm) LimitSpace(space int64, hosts ...*Node) {
 }
 
 // Fill stores files, each in a group of its own, until one is refused.
-func (s *Swarm) Fill() {
+func (s *Swarm) Fill() { s.FillWith(OwnGroup) }
+
+// FillWith is [Swarm.Fill] for files of another size.
+func (s *Swarm) FillWith(size int) {
 	for err := error(nil); err == nil; time.Sleep(s.Deadline.Prompt()) {
 		ctx, cancel := context.WithTimeout(s.Context(), s.Deadline.Grace())
-		data := Random(OwnGroup)
+		data := Random(size)
 		if _, err = s.Client.Put(ctx, bytes.NewReader(data), int64(len(data))); err != nil && client.CodeOf(err) != client.Busy {
 			s.Fatal(err)
 		}
