@@ -17,4 +17,4 @@ In so full a network, stand-ins stay until the trash has gone or hosts are added
 
 ## Tests
 `TestGoodShelvesLeaveTheRoomForLossesUnlessTheirHolderMustGiveThemUp` in `internal/keeper/repair/planner`.
-On real processes the case healed within a quarter of the deadline, in one run. The warning of trash still names only outages as its source.
+On real processes the case healed within a quarter of the deadline, in one run. The warning of trash had blamed outages that never happened, and now speaks of any move.

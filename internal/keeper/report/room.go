@@ -34,8 +34,8 @@ func (s *Service) warnOfTrash(v *view.View, spare int64, r *api.SwarmReport) {
 			humanize.Bytes(uint64(room.Withheld)), whyWithheld(v)))
 	}
 	if room.Trash > max(0, spare) && (!withheld || room.Trash > room.Withheld) {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("the trash is using up the room for repairs: a host that is away for over %v is replaced, "+
-			"and its old shelves then keep their room for %v. If that goes on, stores stop, and then repairs. Add hosts or space, and keep restarts short",
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the trash is using up the room for repairs: each shelf that moves, as from a host that is away for over %v, "+
+			"also keeps its old room for %v. If that goes on, stores stop, and then repairs. Add hosts or space, and keep restarts short",
 			s.Deadline.Grace(), s.Deadline.Day()))
 	}
 }
