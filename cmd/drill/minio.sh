@@ -7,7 +7,7 @@ set -eu
 ip link set lo up
 for i in $(seq 16); do ip address add "10.77.0.$i" dev lo; done
 dir=$(mktemp -d) pids=
-trap 'kill $pids; wait; rm -rf "$dir"' EXIT
+trap 'kill -KILL $pids; wait; rm -rf "$dir"' EXIT
 port=19000
 mkdir -p "$dir/certs/CAs"
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=minio -days 1 \
@@ -26,7 +26,7 @@ done
 
 bucket=https://10.77.0.1:$((port + 1))/files
 put() {
-	curl -fsS --cacert "$SSL_CERT_FILE" --retry 30 --retry-delay 1 --retry-all-errors -X PUT \
+	curl -fsS --cacert "$SSL_CERT_FILE" --retry 180 --retry-delay 1 --retry-all-errors -X PUT \
 		--aws-sigv4 aws:amz:us-east-1:s3 -u "$MINIO_ROOT_USER:$MINIO_ROOT_PASSWORD" \
 		-H "x-amz-content-sha256: UNSIGNED-PAYLOAD" "$@" 2>"$dir/curl.log" || { tail -n 3 "$dir/curl.log" "$dir/1.log" >&2 && exit 1; }
 }

@@ -50,6 +50,8 @@ func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (
 	s := &stage{Params: p, network: network, file: load.NewFile(p.Seed, int64(p.Parts)*int64(p.Swarm.PartSize))}
 	if err := s.storeUncapped(ctx); err != nil {
 		return err
+	} else if err := network.Begin(p.RoundTrip, p.RoundTrip); err != nil {
+		return err
 	}
 	if s.swarm, err = swarm.Start(ctx, p.Swarm); err != nil {
 		return err
@@ -83,10 +85,7 @@ func (s *stage) capLinks() error {
 		s.readers = append(s.readers, swarm.OperatorIP(i))
 		links = append(links, netns.Link{Addr: s.readers[i], Up: s.ReaderLink, Down: s.ReaderLink})
 	}
-	if err := s.network.Cap(links, s.RoundTrip); err != nil || s.RoundTrip == 0 {
-		return err
-	}
-	return s.network.Delay(s.RoundTrip)
+	return s.network.CapInstead(links)
 }
 
 // reportSpread says how many hosts have any of the file. No crowd can use the others' upload.

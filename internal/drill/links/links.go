@@ -101,10 +101,7 @@ var commandsIP, longPutIP = swarm.OperatorIP(0), swarm.OperatorIP(1)
 func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (err error) {
 	p.OperatorLink = cmp.Or(p.OperatorLink, p.Swarm.Link)
 	s := &stage{Params: p, network: network, out: out, operators: 1}
-	// The delay comes before any host. One that had timed its keeper without it would take it for a queue, and slow itself down.
-	if err := network.Cap(nil, p.RoundTrip); err != nil {
-		return err
-	} else if err := errors.Join(network.Delay(p.RoundTrip), network.SpeakAs(commandsIP)); err != nil {
+	if err := errors.Join(network.Begin(p.RoundTrip, p.RoundTrip), network.SpeakAs(commandsIP)); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.closeSwarm()) }()

@@ -28,10 +28,7 @@ type pace struct {
 }
 
 func (s *stage) newLongPut() (*longPut, error) {
-	perSecond, err := s.filesASecond()
-	if err != nil {
-		return nil, err
-	}
+	perSecond := float64(s.OperatorLink.In(time.Second)) / float64(fileSize) // Through relays, each byte is sent only once.
 	p := &longPut{swarm: s.swarm, dir: filepath.Join(s.swarm.Dir, "long-put"), files: map[string]load.File{}}
 	if err := os.Mkdir(p.dir, 0o700); err != nil {
 		return nil, err

@@ -18,6 +18,15 @@ const (
 	laneLength = 16 << 10
 )
 
+// Begin readies the network for a swarm that has yet to start, with queues of some length and no caps: [Network.CapInstead] adds those.
+// A round trip cannot be added later. A host that had timed its keeper without it would take it for a queue, and slow itself down.
+func (n *Network) Begin(queue, roundTrip time.Duration) error {
+	if err := n.Cap(nil, queue); err != nil || roundTrip == 0 {
+		return err
+	}
+	return n.Delay(roundTrip)
+}
+
 // Delay holds every packet between two addresses for half a round trip, between
 // its sender's upload and its receiver's download. As with [Network.Cap], which
 // must come first, traffic with 127.0.0.1 is left alone. Not every kernel has

@@ -65,7 +65,11 @@ type stage struct {
 
 // Run runs the cases, and writes a line to out for each figure.
 func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) error {
-	delayed := false
+	if p.RoundTrip > 0 {
+		if err := errors.Join(network.Begin(p.RoundTrip, p.RoundTrip), network.SpeakAs(swarm.OperatorIP(0))); err != nil {
+			return err
+		}
+	}
 	for _, t := range trials {
 		if !slices.Contains(p.Cases, t.name) {
 			continue
@@ -78,8 +82,8 @@ func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) e
 		if err != nil {
 			return err
 		}
-		if p.RoundTrip > 0 && !delayed { // Every case's hosts have the same addresses.
-			delayed, err = true, delay(network, started, p.RoundTrip)
+		if p.RoundTrip > 0 {
+			err = capLinks(network, started)
 		}
 		if err == nil {
 			err = addPlainKeepers(ctx, started, p.Swarm.Keepers, p.Plain)
@@ -104,15 +108,12 @@ func addPlainKeepers(ctx context.Context, s *swarm.Swarm, members, plain int) er
 	return load.Sleep(ctx, time.Duration(min(plain, 1))*settling)
 }
 
-func delay(network *netns.Network, s *swarm.Swarm, roundTrip time.Duration) error {
+func capLinks(network *netns.Network, s *swarm.Swarm) error {
 	var links []netns.Link
 	for _, ip := range append(swarm.IPs(s.Hosts()...), swarm.OperatorIP(0)) {
 		links = append(links, netns.Link{Addr: ip, Up: 100 * unit.Mbit, Down: 100 * unit.Mbit})
 	}
-	if err := network.Cap(links, roundTrip); err != nil {
-		return err
-	}
-	return errors.Join(network.Delay(roundTrip), network.SpeakAs(swarm.OperatorIP(0)))
+	return network.CapInstead(links)
 }
 
 func (s *stage) newRand() *rand.Rand { return load.NewRand(s.Seed, s.streams.Add(1)) }

@@ -47,6 +47,12 @@ func (p Storm) Run(ctx context.Context, network *netns.Network, log *log.Logger)
 		told = 0
 	}
 	log.Printf("starting again on links of %v", p.Link)
+	if p.Queue > 0 || p.roundTrip() > 0 {
+		queue := time.Duration(float64(p.Queue) / float64(p.Link.In(time.Second)) * float64(time.Second))
+		if err := network.Begin(queue, p.roundTrip()); err != nil {
+			return nil, err
+		}
+	}
 	bed := &processes{network: network}
 	options := p.swarm(told)
 	options.HostSpace = p.Space
@@ -134,10 +140,7 @@ func (b *processes) capLinks(ctx context.Context, p Storm, slow []*node) (_ oper
 		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: p.Link, Down: p.Link})
 	}
 	if p.Queue > 0 {
-		err = b.network.Cap(links, time.Duration(float64(p.Queue)/float64(p.Link.In(time.Second))*float64(time.Second)))
-	}
-	if err == nil && p.roundTrip() > 0 {
-		err = b.network.Delay(p.roundTrip())
+		err = b.network.CapInstead(links)
 	}
 	if err != nil {
 		return nil, nil, err
