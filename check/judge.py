@@ -4,7 +4,7 @@
 A set of moments is an integer, with a bit for each tenth of a second. Whatever is uncertain counts for the product:
 it owes an answer only for what was *surely* there, and is accused only of what was *surely* missing.
 """
-import collections, datetime, json, math, sys
+import collections, datetime, functools, json, math, sys
 
 TICK = 10
 TITLES = {
@@ -127,6 +127,7 @@ class World:
         self.read_faults()
         self.read_keepers()
         self.read_ledger()
+        self.read_rooms()
 
     def steady(self, mask, time=None):
         """The moments at which mask has held for a grace."""
@@ -223,11 +224,34 @@ class World:
             self.readable[cid] = at_least(self.k, (union(self.settled(c, ack) & self.heard[h] for h, c in slot.items()) for slot in slots))
             self.lost[cid] = [span(ack + .1, self.end - 1) & ~union(c.maybe & ~self.useless(h, cid) for h, c in slot.items()) for slot in slots]
 
+    def read_rooms(self) -> None:
+        """A host's room is what it has empty, and the trash that is past its day, of groups that lack no slot. Until the next look the lesser counts."""
+        self.rooms: dict[str, list[tuple[int, int]]] = collections.defaultdict(list)  # by host: moments, and bytes
+        self.shelf_bytes: dict[str, int] = collections.defaultdict(int)  # by group
+        short: dict[str, int] = collections.defaultdict(int)
+        for cid, (group,) in self.placings if self.by["room"] else []:
+            short[group] |= lingering(union(self.lost.get(cid, [])), self.grace)
+        last: dict[str, tuple[float, int]] = {}
+        for look in self.by["room"]:
+            room = look["empty"] + sum(size for group, size in look["old_trash"].items() if not short[group] & span(look["t"], look["t"]))
+            since, before = last.get(look["host"], (look["t"], room))
+            self.rooms[look["host"]].append((span(since, look["t"]), min(before, room)))
+            last[look["host"]] = look["t"], room
+            for group, size in look["shelves"].items():
+                self.shelf_bytes[group] = max(self.shelf_bytes[group], size)
+
+    @functools.cache
+    def lacks_room(self, host: str, size: int) -> int:
+        return union(when for when, room in self.rooms[host] if room < size)
+
     def room_for(self, cid, index):
-        """When n hosts could write, or one could that was not leaving and had no other slot of the file."""
+        """When n hosts could write and had room or a slot of the file, or one had room that was not leaving and had no other slot of it."""
         others = [slot for i, slot in self.copies[cid].items() if i != index]
         taken = lambda h: self.during(h, "full", "leaving") | union(slot[h].maybe | slot[h].speck for slot in others if h in slot)
-        return self.room | union(self.up[h] & ~taken(h) for h in self.hosts)
+        size = max((self.shelf_bytes[group] for slot in others for c in slot.values() for group in getattr(c, "group", ())), default=0)
+        cramped = {h: self.lacks_room(h, size) & ~taken(h) for h in self.hosts}
+        enough = at_least(self.n, (self.up[h] & ~self.may[h, "full"] & ~cramped[h] for h in self.hosts))
+        return enough | union(self.up[h] & ~taken(h) & ~cramped[h] for h in self.hosts)
 
     def can_order(self, cid, holders):
         """When some keeper could order the repair of a slot. Without a quorum it can, if the slot's hosts are silent."""

@@ -968,6 +968,8 @@ Its judge now takes `lock/held: is a directory` as an old program's refusal too.
 With wrong clocks, at c4dc6103, seed 2 broke P395 and P396, and kept the rest ([B3630](bugs/b3630-a-wrong-date-brings-an-ended-group-back.md)).
 At c4dc6103 with `--shelf-size 256KiB`, seed 4 kept every promise.
 The scenario has not been seen to fail without the host's check of a term. Two runs of such a build kept every promise, as did one with only the keeper spoiled. Their keepers gave permanent groups a term, but by reading `Catalog.End` still refused to end them.
+It has since failed on a build of a525e4b3 whose keepers end every sealed permanent group after 100 s, with that refusal taken out, and whose hosts take every slot for temporary. Seed 1 broke P392 and P395 in both of two runs.
+The first run hid that behind a failed step ([B5620](bugs/b5620-the-check-hid-a-loss-behind-its-setup.md)).
 
 ## The first pass before release 0.2.0
 A model that wrote none of the product ran the scenarios of `check/all bin/holdfast 9200000` on 9bc13c75, three to six at once on seven cores. Those were 84% busy on average, and often over 95%.
@@ -1035,3 +1037,14 @@ There was no time for `bad-keeper`, `denial`, `stallers`, `replace-member`, `rec
 
 ## The final check before release 0.2.0
 [Its own page](checking-release-0.2.md#the-final-check-on-real-processes) has every run, on 5007672d.
+
+## Old and full, and direct stores of parts
+These ran on two cores, with the program of a525e4b3.
+
+| scenario | seed | program | verdict |
+|---|---|---|---|
+| `parts`, which now kills direct stores too | 1 | as it is | kept |
+| `old-and-full` | 1 | as it is, twice | **BROKEN P5** both times. P4 was kept, and the slowest repair took 12 s of 60 |
+| `old-and-full` | 1 | [without the fix of B5011](seeds-at-the-limits.md) | **BROKEN P4**, as it should be: two slots were lost for 110 s while a host had room. P5 as above |
+
+P5 broke because `put` of a folder ended a file as `failed`, and not `busy`, when its timeout passed before that file had been read.

@@ -27,4 +27,8 @@ B5010's fix was reverted. B5011's no longer reverts, so its four parts were undo
 | seed | with both fixes | without B5010's | without B5011's |
 |---|---|---|---|
 | 2000000025 with `--faults strain-dwindle` | passes | `repaired`, `settled` | not run |
-| 2000000025, which draws `strain-restart` | passes | not run | `repaired`, `settled` |
+| 2000000140, which draws `strain-dwindle` | passes | `repaired`, `settled` | not run |
+| 2000000076, which draws `strain-restart` | passes | not run | `repaired`, `settled` |
+| 2000000025, which also draws `strain-restart` | passes | not run | `repaired`, `settled` |
+
+Seed 2000000076 first broke `settled` with both fixes. Its faults end early, so the drill gave up waiting in the same instant as it ran `end-wait`. The calm now leaves the swarm as long after the load as a usual seed has at least.

@@ -2,6 +2,7 @@
 import itertools
 import os
 import random
+import time
 
 from faults import Faults
 from features.clients import brief_outage, phase, retry, running, scratch
@@ -14,13 +15,17 @@ PART = 1024 * KIB
 class Clients:
     def __init__(self, chaos: Faults) -> None:
         self.chaos, self.load, self.record = chaos, chaos.load, chaos.record
+        self.direct_seconds = .2  # of the last store that ran to its end with no relays
 
     def store(self, r: random.Random, folder: str) -> None:
         file = File(r.randbytes(r.choice([PART + 1, 2 * PART, 3 * PART - 1, r.randrange(PART + 1, 5 * PART)])))
         file.write(folder + "/f")
         seconds = len(file.data) * 8 / 27e6  # Hosts relay it.
-        for _ in range(r.randint(0, 2)):
-            self.load.put({"f": file}, folder, ["--rate", "27mbit", "f"], meddle=(r.uniform(.1, seconds), "kill"))
+        for _ in range(r.randint(0, 3)):
+            if r.random() < .5:
+                self.load.put({"f": file}, folder, ["--rate", "27mbit", "f"], meddle=(r.uniform(.1, seconds), "kill"))
+            else:  # On one machine a client relays only under --rate.
+                self.load.put({"f": file}, folder, ["f"], why="direct", meddle=(r.uniform(.2, 1) * self.direct_seconds, "kill"))
             with scratch(self.chaos) as other:
                 self.load.get(file, r, other)
         how = r.choice(["path", "path", "pipe", "gateway"])
@@ -29,7 +34,9 @@ class Clients:
         elif how == "pipe":
             self.load.put({"-": file}, folder, ["-"], stdin=file.data)
         else:
+            began = time.monotonic()
             self.load.put({"f": file}, folder, ["f"])
+            self.direct_seconds = min(1, time.monotonic() - began)
 
     def fetch(self, r: random.Random, folder: str) -> None:
         file = self.load.old_file(r)
@@ -122,8 +129,13 @@ def last_read(history: History) -> list[Event]:
     return history.calls("get-list")
 
 
+def killed_direct_stores(history: History) -> list[Event]:
+    return [put["files"][0] for put in history.calls("put") if put["why"] == "direct" and "meddled" in put]
+
+
 FORGERIES = [
     Forgery(SAME_ID, lambda h: successes(h.calls("put"))[0]["files"], dict(said_cid="another")),
+    Forgery(SAME_ID, killed_direct_stores, dict(acked=True, said_cid="another", said_size=0)),
     Forgery(TRUE_BYTES, lambda h: last_read(h)[0]["files"], dict(got="other bytes")),
     Forgery(WHOLE, lambda h: [get["files"][0] for get in h.calls("get") if "meddled" in get], dict(named=True, got_len=1)),
     Forgery(READABLE, last_read, dict(exit=4)),
