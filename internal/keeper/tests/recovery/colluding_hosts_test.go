@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -52,16 +53,16 @@ func TestAStoreDoesNotCountOnACopyThatHostsAddedDuringAWait(t *testing.T) {
 	})
 }
 
-// withhold has the first k holders of a group refuse other hosts the file at an offset.
+// withhold has the first k holders of a group refuse other hosts the file at an offset, but for any accomplices.
 // Unless they vouch for each other, they lose their own seats.
-func withhold(s *rig.Swarm, holders []*rig.Node, offset int64, vouch bool) {
+func withhold(s *rig.Swarm, holders []*rig.Node, offset int64, vouch bool, accomplices ...*rig.Node) {
 	for _, h := range holders[:s.Code.K] {
 		f := s.PutFrontOn(h)
 		if vouch {
 			f.ReportReads(api.Served)
 		}
 		api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
-			byHost := slices.ContainsFunc(s.Hosts, func(h *rig.Node) bool { return h.Self.ID() == from.ID })
+			byHost := slices.ContainsFunc(s.Hosts, func(h *rig.Node) bool { return h.Self.ID() == from.ID && !slices.Contains(accomplices, h) })
 			for i, span := range req.Spans {
 				if byHost && span.Offset == offset {
 					req.Spans[i].Root = [8]byte{} // so that the real host finds nothing
@@ -86,39 +87,59 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 	}
 	simtest.RunNamed(t, "they vouch for each other", func(t *testing.T) {
 		s, honest, holders := start(t, true)
-		s.WantSeatsKept(honest, holders)
+		s.Must(holdersStay(s, honest, holders, 0))
 		s.AwaitStatus("the holes to be counted", func(r api.SwarmReport) bool { return r.SlotsLost == 2 })
 	})
 	simtest.RunNamed(t, "they do not", func(t *testing.T) {
 		s, honest, holders := start(t, false)
-		for end := time.Now().Add(5 * time.Duration(s.Deadline)); time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
-			if !slices.Equal(s.AwaitWhole(honest)[s.Code.K:], holders[s.Code.K:]) {
-				t.Fatal("an honest host has lost its seat")
+		s.Must(holdersStay(s, honest, holders, s.Code.K))
+	})
+}
+
+// robAfterALostCatalog has k holders withhold a file of their own, which a lost catalog lists.
+func robAfterALostCatalog(t *testing.T, freeHostsCollude bool) error {
+	const offset = 1 << 20
+	s := rig.NewSwarm(t)
+	honest := s.Put(1000)
+	holders, id := s.AwaitWhole(honest), s.ShelfOf(honest, 0).Group
+	s.Keeper.Stop()
+	s.Plant(s.NewFile(1000), id, offset, holders)
+	if freeHostsCollude {
+		withhold(s, holders, offset, true, s.SpareHosts(holders)...)
+	} else {
+		withhold(s, holders, offset, false)
+	}
+	s.LoseCatalog()
+	s.AwaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
+	return holdersStay(s, honest, holders, s.Code.K)
+}
+
+// holdersStay fails if a holder of a file, from some seat on, loses that seat within five deadlines. The file need not be whole
+// meanwhile: a host that withholds another file from hosts is suspect whenever it has failed a few test reads in a row.
+func holdersStay(s *rig.Swarm, f rig.File, holders []*rig.Node, from int) error {
+	s.AwaitWhole(f)
+	for end := time.Now().Add(5 * time.Duration(s.Deadline)); time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
+		report, err := s.Client.Stat(s.Context(), f.Cid)
+		s.Must(err)
+		for i := from; i < len(holders); i++ {
+			if report.Slots[i].Host != holders[i].Self.ID() || report.Slots[i].State == "lost" {
+				return fmt.Errorf("the holder of seat %d has lost it", i)
 			}
 		}
-	})
+	}
+	return nil
 }
 
 func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const offset = 1 << 20
-		s := rig.NewSwarm(t)
-		honest := s.Put(1000)
-		holders, id := s.AwaitWhole(honest), s.ShelfOf(honest, 0).Group
-		s.Keeper.Stop()
-		s.Plant(s.NewFile(1000), id, offset, holders)
-		withhold(s, holders, offset, false)
-		s.LoseCatalog()
-		s.AwaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
-
-		var robbed error
-		for end := time.Now().Add(5 * time.Duration(s.Deadline)); robbed == nil && time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
-			if !slices.Equal(s.AwaitWhole(honest)[s.Code.K:], holders[s.Code.K:]) {
-				robbed = errors.New("an honest host has lost its seat")
-			}
+		if err := robAfterALostCatalog(t, false); err != nil {
+			t.Error(err)
 		}
-		knownbug.Shows(t, "B731", robbed)
 	})
+}
+
+func TestHostsCannotGiveASeatToAnAccompliceWithAFileThatTheyAddAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B731", robAfterALostCatalog(t, true)) })
 }
 
 func TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound(t *testing.T) {
