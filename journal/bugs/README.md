@@ -737,10 +737,10 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B3831](b3831-terms-took-a-gateway-past-its-bound.md) | a gateway passed 512 MiB on an object of 10,000 parts again | fixed |
 | [B3832](b3832-status-forgot-an-old-host.md) | `status` forgot a host that is too old, once it had lost its seats and its keeper had restarted | fixed |
 | [B3860](b3860-a-thiefs-order-was-not-recorded.md) | the drill's thief ended a temporary shelf by an order that was not recorded | fixed |
-| [B3890](b3890-drills-delayed-the-network-after-hosts-had-timed-it.md) | drills add their round trip after hosts have timed the network, so long ones give figures that are too low | **partly fixed** |
+| [B3890](b3890-drills-delayed-the-network-after-hosts-had-timed-it.md) | drills add their round trip after hosts have timed the network, so long ones give figures that are too low | fixed |
 | [B3910](b3910-a-spent-round-reads-its-whole-queue.md) | with a few keepers and hundreds of thousands of lost shelves, a storm healed more slowly than its hosts could | fixed |
 | [B3930](b3930-status-missed-a-host-that-is-too-old.md) | `status` once gave no warning of a running host that is too old | fixed |
-| [B3950](b3950-two-benchmarks-do-not-run.md) | `drill links --cases paused-keeper` and `minio.sh` fail | **open** |
+| [B3950](b3950-two-benchmarks-do-not-run.md) | `drill links --cases paused-keeper` and `minio.sh` fail | fixed |
 | [B3951](b3951-small-restores-on-loopback-are-slower.md) | on loopback, a restore of many small files was slower than in release 0.1 | fixed |
 | [B3952](b3952-the-aged-model-moved-a-good-hosts-shelves.md) | the model counted the shelves of a host that had left for good as moved wrongly | no bug |
 | [B3970](b3970-an-ended-group-got-files-and-no-seats.md) | a keeper with a failing index gave an ended group files and no seats | fixed |
@@ -869,6 +869,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5592](b5592-hosts-in-one-pool-were-counted-twice.md) | the free space of a Btrfs or ZFS pool was counted once for each host in it | fixed |
 | [B5593](b5593-a-moved-file-kept-its-old-term.md) | `rclone move` of a file with unchanged bytes deleted it, and its object kept the old end | fixed |
 | [B5594](b5594-a-lost-object-passed-for-sound-while-keepers-restarted.md) | while keepers restarted, a plain `rclone move` deleted the last copy of a lost object | fixed |
+| [B5620](b5620-the-check-hid-a-loss-behind-its-setup.md) | the check said that its own setup had failed, when the product had lost files | fixed |
 | [B5650](b5650-an-expected-failure-did-not-show.md) | CI failed because the expected failure of B490 did not show in one run | fixed |
 | [B5651](b5651-forgotten-rebuilds-stopped-repair.md) | early rebuilds that a keeper forgot kept their hosts from all repair for a deadline | fixed |
 | [B5652](b5652-a-new-client-stalled-on-old-hosts.md) | a client of 0.2.0 could not make a relayed store through hosts of 9bc13c75 | fixed |
+| [B5653](b5653-two-tests-of-repair-failed-now-and-then.md) | two tests of repair failed now and then | fixed |
