@@ -17,7 +17,7 @@ func TestAnObjectThatHasEndedIsAbsent(t *testing.T) {
 	s := startSwarmWith(t, swarm.Options{Hosts: 4, Keepers: 3, K: 2, N: 4, Deadline: 20 * time.Second, Terms: "20s,7d"})
 	brief, f := startFront(t, s.Config, "--keep", "daily=20s"), startFront(t, s.Config, "--keep", "daily=7d")
 	f.want(t, 200, "PUT /daily", "")
-	// B5127. These are stored first, so that they end first.
+	// B5127
 	if brief.want(t, 200, "PUT /daily/old/_SUCCESS", "").header.Get("X-Amz-Expiration") == "" {
 		t.Error("an empty object has no end")
 	}
@@ -32,9 +32,12 @@ func TestAnObjectThatHasEndedIsAbsent(t *testing.T) {
 	etag := brief.want(t, 200, "PUT /daily/old/a", "ends").header.Get("ETag")
 	brief.want(t, 200, "PUT /daily/old/b", "", "X-Amz-Copy-Source: /daily/old/a")
 	f.want(t, 200, "PUT /daily/recent/a", "stays")
-	for end := time.Now().Add(2 * time.Minute); f.do("HEAD /daily/old/a", "").status != http.StatusNotFound; time.Sleep(200 * time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatal("the object has not ended")
+	end := time.Now().Add(2 * time.Minute)
+	for _, key := range []string{"a", "_SUCCESS", "parts-", "parts-some"} { // Each ends with its group, so not always in the order of their stores.
+		for ; f.do("HEAD /daily/old/"+key, "").status != http.StatusNotFound; time.Sleep(200 * time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("%s has not ended", key)
+			}
 		}
 	}
 	time.Sleep(time.Second) // The keepers' readings of the catalog's clock differ by a moment.

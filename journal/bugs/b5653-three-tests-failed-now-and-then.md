@@ -1,4 +1,4 @@
-# B5653: two tests of repair failed now and then
+# B5653: three tests failed now and then
 
 Status: fixed.
 
@@ -14,3 +14,7 @@ No limit or timing was changed. The second test's swarm is now fuller than it wa
 
 ## A lead
 A test read's time limit goes by the link of the host that is read, and not by the reader's. So a very slow reader reports quick hosts as failing, and the keeper then reads them once more itself.
+
+## A third, on real processes
+`TestAnObjectThatHasEndedIsAbsent` failed once under the race detector, on busy cores. It took objects to end in the order of their stores, and an earlier one was still listed a second after a later one had ended.
+An object ends with its group, and three keepers open groups at different times. That cause is inferred. The test now waits for each object's HEAD, within the same limit, before it demands that listings agree.
