@@ -32,3 +32,5 @@ B5010's fix was reverted. B5011's no longer reverts, so its four parts were undo
 | 2000000025, which also draws `strain-restart` | passes | not run | `repaired`, `settled` |
 
 Seed 2000000076 first broke `settled` with both fixes. Its faults end early, so the drill gave up waiting in the same instant as it ran `end-wait`. The calm now leaves the swarm as long after the load as a usual seed has at least.
+
+Nine other seeds were run to their end, four of them of the larger size, and all passed. Those four took 320 s of processor each, and the smaller ones about 100 s.

@@ -268,7 +268,7 @@
 //
 //   - 1.3 deadlines after the last fault, or at most four, status says that the catalog is complete, and
 //     shows no move, unless some host lies, fewer than n are fit, and none of those could rebuild a missing slot.
-//     It may also show one for each stand-in's seat that only a host which lies could take over, if such a host has been
+//     Where only hosts that lie could take a stand-in's seat over, it may also show one for each of those that has been
 //     told to rebuild that very seat, or asked how far it has come, within a grace.
 //   - It counts no lost slot that the disks do not explain, and every shelf that has been left over for a
 //     deadline.

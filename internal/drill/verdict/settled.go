@@ -27,7 +27,7 @@ func checkSettled(h *history, f *Finding) {
 		f.violate(lately, "no keeper gave a status at the end")
 	case r.Incomplete:
 		f.violate(r.Span, "the keepers were still unsure of their catalog: %q", r.Warnings)
-	case r.Moving > h.standInsLeftToLiars(r.Span) && !h.mustKeepTryingLiars(lately):
+	case r.Moving > h.movesLeftToLiars(r.Span) && !h.mustKeepTryingLiars(lately):
 		f.violate(r.Span, "%d shelves were still moving, %v after the last fault", r.Moving, f.Longest)
 	case r.Lost > doubted:
 		f.violate(r.Span, "status still counted %d slots as lost, and the disks explain %d at most", r.Lost, doubted)

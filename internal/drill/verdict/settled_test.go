@@ -78,9 +78,9 @@ func TestAStandInsSeatMayGoOnMovingOnlyIfLiarsAloneCouldTakeIt(t *testing.T) {
 		s := newStory().invited(c.invitations)
 		for _, host := range c.liars {
 			s.fault(host, 15, forGood, record.Dishonest)
-			if name != "the only liar is down" {
-				s.order(host, "g", 0, end-2)
-			}
+		}
+		if name != "the only liar is down" {
+			s.order("d", "g", 0, end-2)
 		}
 		c.tell(s)
 		report := s.settle(end)
@@ -112,4 +112,12 @@ func TestAMoveIsExcusedOnlyIfALiarWasToldToRebuildThatSeat(t *testing.T) {
 	ordered("d", "h", 0, end-2).wantBlame(t, "settled")
 	ordered("d", "g", 0, end-7).wantBlame(t, "settled")
 	ordered("e", "g", 0, end-2).wantBlame(t, "settled")
+
+	twice := ordered("d", "g", 0, end-2)
+	twice.Reports[0].Moving = 2
+	twice.order("d", "g", 0, end-3)
+	twice.wantBlame(t, "settled")
+	twice.fault("x", 15, forGood, dishonest)
+	twice.order("x", "g", 0, end-5.5)
+	twice.wantNoBlame(t, "settled")
 }

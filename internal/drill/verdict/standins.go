@@ -61,28 +61,31 @@ func (h *history) liarsSeatedDuring(holdings []*holding, s record.Span) []*holdi
 	})
 }
 
-// standInsLeftToLiars counts the seats that, during s, a stand-in served, no honest host that may have them held or could take, and a
-// liar that may was being told to rebuild. Until a liar is banned, which may wait for the admin, keepers go on offering it such a seat.
-func (h *history) standInsLeftToLiars(s record.Span) int64 {
-	rules, left := h.seating(), map[seat]bool{}
+// movesLeftToLiars counts the rebuilds that liars were being told to make during s, of seats that they may have, that a stand-in served, and that
+// no honest host which may have them held or could take. Until a liar is banned, which may wait for the admin, keepers go on offering it such a seat.
+// An overdue seat is offered to several at once.
+func (h *history) movesLeftToLiars(s record.Span) int64 {
+	rules, moves := h.seating(), map[record.Order]bool{}
 	lies := func(host string) bool { return h.under(host, record.Dishonest).Touches(s) }
-	for _, p := range h.ackedPlacings() {
+	lately := s.Widen(h.grace, h.run.Deadline/120)
+	for _, p := range h.listable(s.To) {
 		for index, holdings := range p.holdings {
 			proper := slices.DeleteFunc(slices.Clone(h.hosts), func(host string) bool { return !rules.maySit(host, index) })
 			standsIn := func(c *holding) bool { return h.servedThroughout(p, c, s) && !rules.maySit(c.host, index) }
 			isProper := func(c *holding) bool {
 				return h.servedThroughout(p, c, s) && rules.maySit(c.host, index) && !lies(c.host)
 			}
-			offered := func(o record.Order) bool {
-				return o.Group == p.group && o.Index == index && s.From.Add(-h.grace) <= o.At && o.At <= s.To.Add(h.run.Deadline/120) && lies(o.Host) && rules.maySit(o.Host, index)
+			if !slices.ContainsFunc(holdings, standsIn) || slices.ContainsFunc(holdings, isProper) || !h.noHostFor(p, index, proper).Touches(s) {
+				continue
 			}
-			if slices.ContainsFunc(holdings, standsIn) && !slices.ContainsFunc(holdings, isProper) &&
-				slices.ContainsFunc(h.Orders, offered) && h.noHostFor(p, index, proper).Touches(s) {
-				left[seat{p.group, index}] = true
+			for _, o := range h.Orders {
+				if o.Group == p.group && o.Index == index && lately.From <= o.At && o.At <= lately.To && lies(o.Host) && rules.maySit(o.Host, index) {
+					moves[record.Order{Shelf: o.Shelf, Host: o.Host}] = true
+				}
 			}
 		}
 	}
-	return int64(len(left))
+	return int64(len(moves))
 }
 
 // wantProperHosts demands that no store is acknowledged with a stand-in.
