@@ -68,7 +68,7 @@ func (h *history) movesLeftToLiars(s record.Span) int64 {
 	rules, moves := h.seating(), map[record.Order]bool{}
 	lies := func(host string) bool { return h.under(host, record.Dishonest).Touches(s) }
 	lately := s.Widen(h.grace, h.run.Deadline/120)
-	for _, p := range h.ackedPlacings() {
+	for _, p := range h.listable(s.To) {
 		for index, holdings := range p.holdings {
 			proper := slices.DeleteFunc(slices.Clone(h.hosts), func(host string) bool { return !rules.maySit(host, index) })
 			standsIn := func(c *holding) bool { return h.servedThroughout(p, c, s) && !rules.maySit(c.host, index) }
