@@ -873,4 +873,4 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5650](b5650-an-expected-failure-did-not-show.md) | CI failed because the expected failure of B490 did not show in one run | fixed |
 | [B5651](b5651-forgotten-rebuilds-stopped-repair.md) | early rebuilds that a keeper forgot kept their hosts from all repair for a deadline | fixed |
 | [B5652](b5652-a-new-client-stalled-on-old-hosts.md) | a client of 0.2.0 could not make a relayed store through hosts of 9bc13c75 | fixed |
-| [B5653](b5653-two-tests-of-repair-failed-now-and-then.md) | two tests of repair failed now and then | fixed |
+| [B5653](b5653-three-tests-failed-now-and-then.md) | three tests failed now and then | fixed |
