@@ -10,6 +10,7 @@ Only the member that would found the quorum asks the former ones, and `status` s
 
 ## Fix
 The founder names those keepers in the status that the other members already poll, and they repeat it. No call is added.
+At first they stopped repeating it once they took the waiting founder for stalled, which made the test fail under the race detector. They now read it before that, and the test lasts long enough to see it.
 
 ## Tests
 `TestEveryNewMemberNamesTheFormerOneThatIsAwaited` in `catalog/quorum`.

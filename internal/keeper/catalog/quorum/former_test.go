@@ -93,7 +93,7 @@ func TestEveryNewMemberNamesTheFormerOneThatIsAwaited(t *testing.T) {
 	c := newChanging(t, 3, 1)
 	c.setMembers(3)
 	c.startEarly(1, 2)
-	for range 20 {
+	for end := time.Now().Add(3 * quorumtest.Deadline.FoundingWait()); time.Now().Before(end); { // Meanwhile the founder is taken for stalled.
 		if time.Sleep(quorumtest.Deadline.Retry()); c.Nodes[1].Waiting() == nil || c.Nodes[2].Waiting() == nil {
 			t.Error("a member does not say whom it waits for")
 			break

@@ -114,17 +114,18 @@ func (n *Node) step(ctx context.Context, last *lastVerdict) error {
 		return nil
 	}
 	view := n.poll(ctx)
+	var awaited string
+	if founder := view.best(); founder >= 0 && founder != n.index { // Only the founder calls former members, and status may ask any keeper.
+		awaited = view[founder].Awaits // A founder that waits is soon taken for stalled, and blanked.
+	}
 	for _, i := range n.stalls.silence(view, n.index, time.Now(), n.cfg.Deadline.FoundingWait()) {
 		n.log.Warn("going on without a member that answers and gets nowhere; check its disk, and that it can call the others",
 			"keeper", n.cfg.Members[i].Peer.ID.Short())
 	}
 	v, keepers := view.decide(n.index), n.cfg.peers()
-	var awaited string
-	if founder := view.best(); v.step == found {
+	if v.step == found {
 		keepers, view = n.withFormer(ctx, view)
 		v, awaited = n.allowForFormer(v, keepers, view)
-	} else if founder >= 0 && founder != n.index { // Only the founder calls former members, and status may ask any keeper.
-		awaited = view[founder].Awaits
 	}
 	if n.noteWait(awaited); last.hasStood(v, n.cfg) && ctx.Err() == nil {
 		*last = lastVerdict{}
