@@ -104,6 +104,8 @@ func (r refusingReader) Read(p []byte) (int, error) {
 func StreamFailure(doing string, err error) error {
 	if errors.Is(err, ErrSecret) {
 		return err
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		return ReadFailure(err)
 	}
 	return fmt.Errorf("%s: %w", doing, err)
 }

@@ -1,15 +1,0 @@
-# B5561: a `put` whose time ran out while it read a file failed that as `failed`, and not as `busy`
-
-Status: fixed.
-
-## How it showed
-The model that mended [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) saw it in that bug's test, for files that had waited until the deadline. Exit 1 tells a script that another run will not help.
-
-## Cause
-The search for secrets ends with its context, and that error passed for one of the disk's.
-
-## Fix
-`upload.ReadFailure` makes a timeout `busy`, for every reader of a file that is being stored.
-
-## Tests
-`TestEachPutWithTimeForAFewFilesStoresMore` in `internal/keeper/tests/store`.
