@@ -1,12 +1,14 @@
 package bulk
 
 import (
+	"cmp"
 	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
+	clientupload "github.com/ferrowood/holdfast/internal/client/upload"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -122,13 +124,41 @@ func (globs Globs) checkSource(source string, isFolder, isAlone bool) error {
 }
 
 // writtenFromAbove returns the patterns that may reach into a folder from above it, as "node/config" does into "node".
+// The pattern may spell that folder otherwise: from higher up, or with links followed.
 func (globs Globs) writtenFromAbove(source string) (reaching []reachingGlob) {
-	for _, g := range globs {
-		if above := g.above(source); len(g.names) > 1 && !(glob{names: g.names, fromTop: g.fromTop}).match(above, true) {
+	typed, resolved := clientupload.PathsOnDisk(source)
+	add := func(g glob, above []string) {
+		if len(g.names) > 1 && !(glob{names: g.names, fromTop: g.fromTop}).match(above, true) {
 			reaching = append(reaching, reachingGlob{g, slices.Clip(above)})
 		}
 	}
+	for _, g := range globs {
+		for _, above := range [][]string{g.above(source), namesIn(typed), namesIn(resolved)} {
+			add(g, above)
+		}
+		add(g.throughLinks(resolved), namesIn(resolved))
+	}
 	return reaching
+}
+
+var globSyntax = regexp.MustCompile(`[*?[\\]`)
+
+// throughLinks returns the pattern as a whole path, with the links in its start followed. It has no names if none of that is on the disk.
+// It stops once it is in the source, since a pattern that names a link there means only that link.
+func (g glob) throughLinks(source string) glob {
+	start, whole := "", glob{text: g.text, fromTop: true, onlyFolders: g.onlyFolders}
+	if g.fromTop {
+		start = "/"
+	}
+	_, resolved := clientupload.PathsOnDisk(cmp.Or(start, "."))
+	for i := 0; i < len(g.names) && resolved != source && !isUnder(resolved, source); i++ {
+		start += g.names[i] + "/"
+		if _, resolved = clientupload.PathsOnDisk(filepath.FromSlash(strings.TrimSuffix(start, "/"))); resolved == "" {
+			break
+		}
+		whole.names = append(namesIn(globSyntax.ReplaceAllString(resolved, `\$0`)), g.names[i+1:]...)
+	}
+	return whole
 }
 
 type reachingGlob struct {

@@ -1,0 +1,16 @@
+# B5563: an `--exclude` that named a folder from above published it, if the source was spelled another way
+
+Status: fixed.
+
+## How it showed
+A model that tested the clients ran `put --exclude /disk/node/config link`, where the link led to `/disk/node`. It exited 0, and anyone could read `config` (P550). So it was with `.` as the source, and with the link in the pattern.
+
+## Cause
+Such a pattern was compared only with the source as it was typed.
+
+## Fix
+It is also compared with the source's whole path, before and after its links are followed. And as much of the pattern's start as is on the disk is followed too.
+The cost is that more patterns are refused which were not meant so. The error gives the form to write.
+
+## Tests
+`TestAPatternFromAboveIsKnownHoweverTheSourceIsSpelled` in `internal/app/bulk`.
