@@ -76,7 +76,13 @@ func (n *Name) resumeOnce(ctx context.Context, from pin) (Resumed, error) {
 		return Resumed{}, err
 	} else if next.rows, err = n.WithStoredBytes(ctx, next.base.Record.With(next.rows).Changes, next.base.Ref.Number); err != nil {
 		return Resumed{}, err
-	} else if _, err := n.publish(ctx, next); err != nil {
+	}
+	commit, err := n.publish(ctx, next)
+	if errs.CodeOf(err) == rpc.Denied && !commit.tried && next.base.Ref.Number > 0 { // A full quota must not keep a name from being read.
+		next.removes = true
+		_, err = n.publish(ctx, next)
+	}
+	if err != nil {
 		return Resumed{}, err
 	}
 	return Resumed{Name: n.String(), Version: next.number, Resumed: true, From: next.base.Ref.Number, Highest: state.Loss.Highest()}, nil

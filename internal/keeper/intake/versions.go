@@ -28,7 +28,7 @@ func (s *Service) admitVersion(ctx context.Context, operator identity.ID, req ap
 	case req.Advance != nil:
 		f.advance.writer = req.Advance.Writer
 		if f.advance.swap, err = s.names.CheckAdvance(ctx, operator, f.entry, *req.Advance); f.advance.swap != nil {
-			f.advance.removes = req.Advance.Removes && f.advance.swap.Old.Version.Number > 0
+			f.advance.removes = req.Advance.Removes && f.entry.Param > 1 // A resume may follow no head.
 			f.copies = nil // Hosts may have kept an earlier try, but only a commit swaps the head.
 		}
 	case !slices.ContainsFunc(s.Catalog.Find(f.entry.CID), func(c catalog.Found) bool { return c.Place.Entry == f.entry }):
