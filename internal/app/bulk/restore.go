@@ -182,7 +182,7 @@ func (r *Restore) plan(items []Item) []*download {
 		}
 	}
 	var downloads []*download
-	seen := make(map[version]bool, len(items))
+	seen := make(map[version]*download, len(items))
 	for _, item := range items {
 		d := &download{Item: item}
 		d.name, d.err = item.localName()
@@ -190,12 +190,17 @@ func (r *Restore) plan(items []Item) []*download {
 		case d.err != nil:
 		case d.VerifyOnly:
 			d.err = rpc.Errorf(rpc.Usage, "this line is from `verify --name`, and its content ID is not the file's: use `holdfast get --name`")
-		case seen[version{d.name, d.CID}] || replaced && r.Latest:
+		case replaced && r.Latest:
+			continue
+		case seen[version{d.name, d.CID}] != nil:
+			if first := seen[version{d.name, d.CID}]; first.Term.IsTemporary() { // It has been stored again, and that may outlast it.
+				first.Item = item
+			}
 			continue
 		case replaced:
 			d.err = rpc.Errorf(rpc.Usage, "a later line gives this path to another file, which is the one restored: fetch %v with -o, or pass it over with --latest", d.CID)
 		}
-		seen[version{d.name, d.CID}] = true
+		seen[version{d.name, d.CID}] = d
 		if d.tally = r.Progress.add(); item.Size > 0 {
 			d.tally.setSize(item.Size)
 		}
