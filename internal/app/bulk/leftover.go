@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,6 +31,7 @@ type leftOvers struct {
 	*NameRestore
 	scope  string // how the paths begin that this restore is for
 	opened map[string]*client.Snapshot
+	aside  map[string]map[string]bool // by a key that may clash, the paths of all that begin with it
 
 	shown  []string
 	count  int
@@ -44,7 +46,7 @@ type leftOvers struct {
 
 // checkNoneLeftOver reads an earlier version only for a file that this version lacks.
 func (n *NameRestore) checkNoneLeftOver(ctx context.Context) (sure bool, _ error) {
-	l := &leftOvers{NameRestore: n, scope: n.restoring("").scope(), opened: map[string]*client.Snapshot{}}
+	l := &leftOvers{NameRestore: n, scope: n.restoring("").scope(), opened: map[string]*client.Snapshot{}, aside: map[string]map[string]bool{}}
 	var earlier []earlierRestore
 	typed, resolved := clientupload.PathsOnDisk(n.Into)
 	for _, dir := range slices.Compact([]string{filepath.FromSlash(typed), filepath.FromSlash(resolved)}) {
@@ -108,7 +110,7 @@ func (l *leftOvers) walk(ctx context.Context, folder string, isWritten, isRecord
 			if walks {
 				err = l.walk(ctx, name, false, isRecorded, earlier)
 			}
-			unknown = isWritten && inScope && l.checkMarks(name, !walks)
+			unknown = isWritten && inScope && l.checkMarks(ctx, name, !walks)
 		} else if inScope && !strings.HasPrefix(entry.Name(), recordFile) {
 			unknown, err = l.check(ctx, name, earlier)
 		}
@@ -139,6 +141,8 @@ func (l *leftOvers) check(ctx context.Context, name string, earlier []earlierRes
 	} else if client.CodeOf(err) != client.NotFound {
 		l.overlaps = true
 		return false, err
+	} else if l.movesAsideTo(ctx, name) {
+		return false, nil
 	} else if l.isMarked(name) {
 		l.note(name)
 		return false, nil
@@ -152,6 +156,34 @@ func (l *leftOvers) check(ctx context.Context, name string, earlier []earlierRes
 		}
 	}
 	return true, nil
+}
+
+var asideSuffix = regexp.MustCompile(`\.~[0-9]+~(/|$)`)
+
+// movesAsideTo reports whether this restore puts a file at a path that is no key: see [SeparateClashes].
+func (l *leftOvers) movesAsideTo(ctx context.Context, name string) bool {
+	key := l.stripped + name
+	at := asideSuffix.FindStringIndex(key)
+	if at == nil {
+		return false
+	}
+	clash := key[:at[0]]
+	if l.aside[clash] == nil {
+		var items []Item
+		for item, err := range ItemsOf(ctx, l.Client, l.Version, max(clash, l.Prefix)) {
+			if err != nil {
+				l.unsure = true
+				return true
+			}
+			items = append(items, item)
+		}
+		SeparateClashes(items)
+		l.aside[clash] = map[string]bool{}
+		for _, item := range items {
+			l.aside[clash][item.Path] = true
+		}
+	}
+	return l.aside[clash][key]
 }
 
 // note counts a file that is left over.
@@ -178,6 +210,12 @@ func (l *leftOvers) had(ctx context.Context, r earlierRestore, name string) (boo
 		}
 	}
 	_, err := l.opened[r.Version].Stat(ctx, string(r.Stripped)+name)
+	if key := asideSuffix.ReplaceAllString(name, "$1"); key != name && client.CodeOf(err) == client.NotFound {
+		_, err = l.opened[r.Version].Stat(ctx, string(r.Stripped)+key)
+		if _, now := l.Version.Stat(ctx, string(r.Stripped)+key); now == nil { // It is then more likely the user's backup.
+			return false, nil
+		}
+	}
 	if client.CodeOf(err) == client.NotFound {
 		return false, nil
 	}

@@ -27,9 +27,6 @@ func (n *NameRestore) markOf(path string) []byte {
 
 // mark does its best: a disk may have no attributes, and a file may be another user's.
 func (n *NameRestore) mark(path string) {
-	if strings.Contains(path, ".~") { // It may be no key: see [SeparateClashes].
-		return
-	}
 	var marks []byte
 	for end, more := n.stripped+path, true; more; _, end, more = strings.Cut(end, "/") {
 		marks = append(marks, n.markOf(end)...)
@@ -148,13 +145,13 @@ func (l *leftOvers) search(ctx context.Context, version *client.Snapshot) error 
 }
 
 // checkMarks counts the marked files in a folder that this version lacks. It reports whether it saw any file: none can be in lost+found.
-func (l *leftOvers) checkMarks(folder string, counts bool) (hasFile bool) {
+func (l *leftOvers) checkMarks(ctx context.Context, folder string, counts bool) (hasFile bool) {
 	_ = fs.WalkDir(os.DirFS(within(l.Into, folder)), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return nil
 		} else if hasFile = true; !counts {
 			return fs.SkipAll
-		} else if l.isMarked(folder + name) {
+		} else if l.isMarked(folder+name) && !l.movesAsideTo(ctx, folder+name) {
 			l.note(folder + name)
 		}
 		return nil

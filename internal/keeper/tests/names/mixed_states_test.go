@@ -45,6 +45,7 @@ func restoreOver(s *rig.Swarm, dir, arg string, strip int) (leftOver []string, _
 	job := &bulk.NameRestore{
 		Restore: &bulk.Restore{Source: bulk.From(reader), Replace: true, Report: func(r bulk.Result) { s.Must(r.Err) }},
 		Client:  reader, Version: version, Prefix: prefix, Strip: strip, Into: dir,
+		Moved:    func(bulk.Moved) {},
 		LeftOver: func(path string) { leftOver = append(leftOver, path) },
 	}
 	_, err = job.Run(s.Context())
