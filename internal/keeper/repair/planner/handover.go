@@ -11,8 +11,8 @@ import (
 )
 
 // strays is what a planner has learned from hosts that refused a shelf, because
-// they still have another of its group. Such a host is drawn last. It is asked to
-// hand that shelf over first, and if it cannot, to keep both.
+// they still have another of its group. Such a host is drawn last. It keeps
+// both, since no shelf is handed over while its group lacks a seat.
 type strays struct {
 	of      map[group.ID]map[group.HostNum]stray
 	waiting map[group.ShelfID]bool  // lost shelves that can go only to such a host
@@ -26,17 +26,17 @@ type stray struct {
 }
 
 // NoteStray records that a move's host has another shelf of the group. If the
-// move was to begin by handing that over, the host is passed over for a grace.
+// move allowed for that, the host is passed over for a grace.
 func (p *Planner) NoteStray(now time.Time, mv *Move, index int) {
 	id := mv.Shelf.Group
 	if p.strays.of[id] == nil {
 		p.strays.of[id] = map[group.HostNum]stray{}
 	}
-	p.strays.of[id][mv.To] = stray{index: index, seen: now, stuck: mv.Stray != nil}
+	p.strays.of[id][mv.To] = stray{index: index, seen: now, stuck: mv.Beside}
 }
 
-// NoteHandover records that a move's host has taken its order, whatever became of its other shelf.
-func (p *Planner) NoteHandover(mv *Move) {
+// NoteBeside records that a move's host has taken its order, beside its other shelf.
+func (p *Planner) NoteBeside(mv *Move) {
 	delete(p.strays.of[mv.Shelf.Group], mv.To)
 	delete(p.strays.waiting, mv.Shelf)
 }
@@ -70,14 +70,6 @@ func (l *strays) blocks(host group.HostNum, shelf group.ShelfID) bool {
 	return ok && old.index != shelf.Index
 }
 
-// blocking returns that shelf, or nil.
-func (l *strays) blocking(host group.HostNum, shelf group.ShelfID) *group.ShelfID {
-	if !l.blocks(host, shelf) {
-		return nil
-	}
-	return &group.ShelfID{Group: shelf.Group, Index: l.of[shelf.Group][host].index}
-}
-
 // closesRing reports whether a host's stray would come to wait for itself, if the host took a seat. A shelf
 // that is rebuilt beside a stray is no successor until that stray has gone, so none in a ring is ever handed over.
 func (l *strays) closesRing(host group.HostNum, seat group.ShelfID) bool {
@@ -92,10 +84,9 @@ func (l *strays) closesRing(host group.HostNum, seat group.ShelfID) bool {
 	return false
 }
 
-// afterHandover looks for a host that is ruled out only by its stray shelf, and returns a move that begins
-// with that shelf's handover. exists reports whether there is such a host to wait for. It is a last resort,
-// since a handover otherwise waits until the group is whole.
-func (s *search) afterHandover(limits placement.Limits) (mv *Move, exists bool) {
+// besideStray looks for a host that is ruled out only by its stray shelf. exists reports whether there is such a host
+// to wait for. It is a last resort, since the new shelf is no successor until the stray has gone.
+func (s *search) besideStray(limits placement.Limits) (mv *Move, exists bool) {
 	need := s.need
 	known := s.strays.of[need.Shelf.Group]
 	if len(known) == 0 {
@@ -106,6 +97,9 @@ func (s *search) afterHandover(limits placement.Limits) (mv *Move, exists bool) 
 		return nil, false
 	} else if need.Reason == seats.AtRisk || need.Reason == seats.Misplaced {
 		return nil, true // nothing is lost yet, so the handover can wait its turn
+	} else if need.Reason == seats.Departing && s.rec.SecondDraws.Due.Has(need.Shelf.Index) {
+		s.strays.waiting[need.Shelf] = true
+		return nil, true // The seat moves only to have a holder that can be a successor.
 	} else if need.Reason != seats.Departing {
 		s.strays.waiting[need.Shelf] = true
 	}
@@ -121,7 +115,7 @@ func (s *search) afterHandover(limits placement.Limits) (mv *Move, exists bool) 
 	for _, kind := range kinds {
 		if h, ok := s.drawIdle(limits, kind); ok {
 			s.strays.beside[need.Shelf] = stray{index: known[h.Num].index, seen: s.now}
-			return &Move{Need: need, To: h.Num, Limits: limits, Stray: s.strays.blocking(h.Num, need.Shelf)}, true
+			return &Move{Need: need, To: h.Num, Limits: limits, Beside: true}, true
 		}
 	}
 	return nil, s.exists(limits, worthTrying)
