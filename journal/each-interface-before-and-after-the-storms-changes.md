@@ -51,3 +51,13 @@ Eleven of the 41 medians lie outside the range before:
 The other 30 lie inside it, among them all of rclone's and aws-cli's. So does `get --list`, although its median is 18% higher.
 
 The first run of f8d5595a, which was also the machine's first, was slow in several cases: 149 s in all, against 125 to 131 s for the other five. It gave the low figures of 142, 86, 276, 287, 289, 113, 295 and 142, and so widens those ranges, which could hide a small loss. Why it was slow is not known. With three runs of each, some medians will fall outside the range by chance.
+
+## The lone fetches, again
+`drill files --hosts 24 --small 0 --lone 300 --large 0` did not show the fall, on three busy cores, with three runs of each build in turn. Fetches a second:
+
+| keepers | f8d5595a | a525e4b3 |
+|---|---|---|
+| 1 | 216 to 250 | 240 to 278 |
+| 3 | 213 to 232 | 201 to 222 |
+
+A client saves its marks once a second, and no fetch waits for that.

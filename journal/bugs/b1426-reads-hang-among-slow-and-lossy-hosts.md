@@ -72,7 +72,7 @@ That is the host's own division of its link (`host/link/shares.go`), and no faul
 | 65 | 113, 126 and 150 s |
 
 So this may be a limit. The read and the rebuilds need the same slow link, and the file is down to k slots. Whatever the reader gains, the repair of a file that is one host from loss must give up.
-No promise gives reads half, and equal weights did not reach that either. They were not kept.
+No promise gives reads half, and equal weights did not reach that either. They were not kept. A second model did not accept that argument, so the bug stays open.
 
 ## Known issue
 When about n−k of a file's slots are damaged and other holders are slow, a read that needs one of those, and shares its link with the repair, can take minutes. Give it a `--timeout`, and try again once repair has caught up.

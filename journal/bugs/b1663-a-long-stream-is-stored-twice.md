@@ -12,7 +12,7 @@ Such a file lies whole, and is found only by the ID of the whole, which a stream
 We turned off the code that looks for whole files, so that every large file is stored in parts. That would delete about 70 lines. Old files of any size over a part were then stored a second time, from a path as from a stream,
 and the two tests of that failed. That breaks P26 and P110 where they now hold, so the code stays. To hold back 4 GiB would break P119.
 
-So this may be a limit. A stream can be read once, and the old copy is known only by the hash of all of it. Until its end, a client must either keep its bytes or send them. An index by first part would be a new record, for which keepers would have to read every such file.
+So this may be a limit. A stream can be read once, and the old copy is known only by the hash of all of it. Until its end, a client must either keep its bytes or send them. An index by first part would be a new record, for which keepers would have to read every such file. A second model did not accept that argument, so the bug stays open.
 
 ## Tests
 Expected failure: `TestALongFileThatWasStoredWholeIsNotSentAgainFromAStream` in `internal/keeper/tests/store`.

@@ -17,4 +17,5 @@ It overwrites them with spaces and a line break, which is read as a blank line. 
 ## Half a line that stays
 A model that wrote none of the fix reopened this for half a line that could not be erased, or that a power cut left. It cannot be erased later: in the plain form it may be a whole line that has lost only its break, and a file's only record.
 So the next `put` ends it with a mark, and goes on. A reader takes a marked line for a bad one, until a later line begins as it does, which the same `put` then writes.
+The mark has the start of another line in it, since earlier releases took the first one for part of a path. If the file has been removed, no later line comes, and the line must be mended by hand.
 A file whose last line could not be the start of a list's is still refused. `TestAListTakesMoreLinesAfterHalfALineThatWasNotErased` shows it.

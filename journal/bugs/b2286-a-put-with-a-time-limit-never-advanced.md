@@ -1,6 +1,6 @@
 # B2286: a `put` whose `--timeout` is too short for eight files at once stores none of them
 
-Status: fixed.
+Status: open. Effect: requests.
 
 ## How it showed
 A model that tested the clients stored 12 files of 10 MB with `--rate 50mbit --timeout 22s`. One takes 6.2 s. Each run exited 5 and stored nothing (P111).
@@ -16,14 +16,13 @@ A second model found that it did more harm than the bug. A file that was too lar
 With a limit that was just enough, it named 3 files of 8 where 0.1.0 named all (once). And `put --name` still acknowledged none, since it waits five seconds for a version whatever the deadline.
 [The patch](../unmerged/b2286-attempt.patch) is kept.
 
-## Fix
-Nothing is stopped. Under a deadline, a file of over 128 KiB begins beside others only if the smallest of them would still end in half of the time that is left (`window.leavesTime`).
-That goes by 32 KiB/s until a store has ended, and then by the best pace so far. Only bytes that the client has sent count, so duplicates show none.
-A file of half the size of any under way may always begin, and so may one that the keepers say they have. A version waits for its files a quarter of the time that is left at most.
+## A second fix that was undone
+[It stopped nothing](../unmerged/b2286-second-attempt.patch), and began a large file beside others only if the smallest would still end in time, at the pace of the stores that had ended. The expected failure passed.
+But among far hosts a first store's time is round trips, so the pace was far too low. A model that tested it at 200 ms got exit 5 for six files of 500 kB with `--timeout 5s`, which take 2.8 s together.
+The pace would have to come from the bytes that leave while the first store runs. What stays of it is that a version waits for its files a quarter of the time that is left at most.
 
-## What it costs
-If the limit is short for 32 KiB/s, the first large file goes alone, and up to 31 that wait are hashed once more. Duplicates of over 256 MiB then go one at a time.
-An uplink that carries under 32 KiB/s of files, or files of 128 KiB or less, still need time for all that begin together.
+## What to do
+Give a longer `--timeout`, or fewer files.
 
 ## Tests
-`TestEachPutWithTimeForAFewFilesStoresMore` in `internal/keeper/tests/store`.
+`TestEachPutWithTimeForAFewFilesStoresMore` in `internal/keeper/tests/store` is expected to fail.

@@ -14,6 +14,8 @@ Each waits for the same host afresh, and `Highest` drops what it has found if th
 A client remembers which hosts it has waited for in vain, until they answer. Later sweeps still ask them. But a search for every version of a number, or for a guess, ends once only those are left and have had a second.
 A search for a number that is needed, and of which nothing has been found, still waits in full. So does any read of a file. A timeout now gives the highest version found: see [B5560](b5560-a-search-that-timed-out-denied-a-name.md).
 
+A model that tested this found that `ls` no longer outlasted 12 s in which all hosts were silent. So a sweep that no host has answered ends no search early.
+
 ## What it costs
 A host that has missed a sweep, and then takes over a second to answer, is not heard on the question whether there is a higher version.
 

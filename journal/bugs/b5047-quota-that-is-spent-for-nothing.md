@@ -18,7 +18,7 @@ For the third case, a batch asks for the most that any of its files is to leave.
 To begin a new batch for each figure would end the batches of `put --name`, whose figure changes with every file.
 
 For the other two a fix was weighed, and not built.
-1. A mirror could keep its nodes in a temporary file until its commit. That takes about 200 MB for a million files, in a folder that is often in memory. Rows cannot repeat, since their dates decide a 304.
+1. A mirror could keep its nodes in a temporary file until its commit. That takes about 200 MB for a million files, in a folder that is often in memory. Rows cannot repeat, since their dates decide a 304. A second model did not accept that as a limit, so the case stays open.
 2. Nodes could be charged to the removals' account too. But 650 versions of the least size take all of its 16 MiB, so no design that also stores the removed paths anywhere reaches that figure.
 
 ## Cost

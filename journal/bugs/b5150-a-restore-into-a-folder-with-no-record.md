@@ -13,6 +13,8 @@ A restore knew another version's files only by the record that the earlier resto
 Each restored file gets a mark, in an extended attribute: a hash of the name and of each end of its key. It moves with the file, and outlasts changes to it. A marked file that this version lacks is left over,
 whichever version or folder of the name it came from, and that takes no keeper and no read.
 
+A model that tested that had another folder of the name, restored beside this one at its own path, called left over. That now passes (`TestAnotherFolderOfTheNameMayLieWithinARestore`).
+
 A file with no mark, which neither this version nor a recorded one has, is looked for in the name's other versions. It is left over if one has its path. At first the bytes had to match too, which missed a log that had grown. With no keeper, the search begins at the highest version that the hosts show, and is [bounded](b5381-a-restore-waited-for-a-keeper.md).
 
 | the folder | versions that are read | if one cannot be |

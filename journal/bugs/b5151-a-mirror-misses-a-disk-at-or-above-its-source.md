@@ -1,6 +1,6 @@
 # B5151: `put --mirror` in a container can remove an unmounted disk's files from the name, if the source lies as deep on the disk as beneath it
 
-Status: fixed.
+Status: partly fixed. Effect: wrong answer.
 
 ## How it showed
 The models that made and tested the fix of [B5025](b5025-a-mirror-removed-what-it-did-not-know-to-be-gone.md) left two cases. In each the disk is missing, the bare mount point has a stray file such as a log, and the mirror removes the disk's files with exit 0.
@@ -34,23 +34,14 @@ Two disks can have one such depth. So in a bind mount, a folder that is empty, a
 
 P582 keeps its words, but for the exception that B5025 gave: a folder that is known to be on its disk, and was drained.
 
-## Two disks of one depth
-That left a missing disk unseen if the folder beneath it lay as deep in its own file system, as when `/data` of a disk is bound to `/data` of the host.
-So the note also has a fingerprint: a hash of the folder's inode and birth time, and one of its file system's ID. A row is removed only if one of these holds.
-
-| evidence | as for |
-|---|---|
-| The same folder | The same disk by any path, or a snapshot of it by ZFS, Btrfs or LVM |
-| The same file system, mounted from the same depth | Each night's copy or checkpoint |
-| The whole of a file system is mounted, then and now, as far above the source | A new disk each night. What a missing disk uncovers lies deeper in its own |
-
-Each of the first two facts was rejected above, since it changes every night for somebody. Together they do not, and a row keeps its note for as long as that still matches, so no rows are written again.
-
-Anything else cannot be told from a missing disk, and is refused. That costs a source that is copied to another disk and loses a file before its first mirror there: it needs an `rm` of that file.
-A container that is given a new copy on a new file system each night is refused whenever a file has gone. It must be given that file system's root.
-
-A mirror sees mounts only on its own machine. What a server exports as a share is the source, whatever lies behind it there.
+## A fix that was undone
+[A fingerprint in each note](../unmerged/b5151-attempt.patch) had the folder's inode and birth time, and its file system's ID. A row was removed only if one was the same, or all of a file system was mounted as far above. That refused `twin`, and both cases of B5383.
+But a model that tested it found plain mirrors refused at every run, until an `rm`: after a restore onto a new disk, and after a reboot with the source in a bound tmpfs. Those look just like a missing disk, and backups that stop are worse than a removal that the version before makes good.
+It also still missed a bind of a folder of the same disk, which looks just like a nightly copy. And its first run wrote every row again, so a mirror at the quota was denied.
 
 ## Tests
-`TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource` in `e2e`, with real mounts of tmpfs and binds. Snapshots of ZFS, Btrfs and LVM were not tried.
-Its case `moved` passed a source that had moved and lost a file, which looks just like B5383's missing disk. That is now the refusal `moved-and-changed`.
+`TestAMirrorKeepsTheFilesOfAMissingDiskAtOrAboveItsSource` in `e2e`, with real mounts: eight cases that must be refused, and nine that must pass. Its case `twin` is the expected failure.
+
+## Known issue
+If `/data` of a disk is bound to `/data` of the host, and that is given to a container, the mirror sees the same depth with and without the disk. So it does if the Btrfs subvolume `/@data` is mounted at `/mnt` of an ext4 root. Only an empty folder then stops it. A disk that is missing behind a network share is not seen either.
+Run `mountpoint` on the disk before the mirror, outside the container. Files that were removed are still in the version before.

@@ -12,6 +12,8 @@ A restore looked for left-over files once, and nothing kept another from writing
 A restore locks a hidden file in its folder, one for each name, and removes it at the end. A second one waits for that. One into a folder above or below is `busy` instead, since the two could wait for each other.
 To lock the folder itself would hang a script that runs the restore under `flock FOLDER`.
 
+A model that tested this found that waiting restores ended in any order, and took the folder back. So one that has waited fails if a later version has been restored meanwhile (`TestARestoreThatHasWaitedDoesNotUndoALaterVersion`).
+
 ## What it costs
 Restores of two prefixes of one name into one folder now take turns. One that is killed leaves the file, and the next removes it. A file system with no locks has no such guard.
 

@@ -9,7 +9,7 @@ A model that tested the clients left it as a lead. What `get` prints serves as a
 Of several lines for one path and content ID, the first was kept.
 
 ## Fix
-A later line replaces a temporary one.
+A later line replaces a temporary one, unless it ends sooner.
 
 ## Tests
 `TestAFileThatIsListedUnderTwoTermsIsRestoredUnderTheOneThatLasts` in `internal/app/bulk`.

@@ -24,7 +24,7 @@ Two more causes were fixed later, and shown on fake time only:
 ## What is left
 A fetch that had found its file did not give way at first, for fear of throwing away its start. It does now: all 16 have brought under 64 KiB a second, so little is lost, and a file of 16 MiB or more keeps its part.
 
-Fetches still give way only while a keeper answers within 250 ms. That may be a limit, and is [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md)'s: a keeper that is further away looks just like a queue on our own link, and to end fetches that only wait for that link would throw away all of its work.
+Fetches still give way only while a keeper answers within 250 ms. That may be a limit, and is [B767](b767-a-bad-start-leaves-a-restore-crowding-its-link.md)'s: a keeper that is further away looks just like a queue on our own link, and to end fetches that only wait for that link would throw away all of its work. A second model did not accept that argument, so the bug stays open.
 
 A restore was also slow to widen if it went on with a keeper that was further away. Each keeper is now timed against its own best answer.
 

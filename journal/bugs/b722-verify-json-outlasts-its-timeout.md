@@ -1,6 +1,6 @@
 # B722: `verify --json` of a long list ends after its timeout, if its output is slow
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the clients saw it, and [B604](b604-a-timeout-blamed-files-and-keepers.md) recorded it as a cost. On real processes, `verify --json --timeout 5s` of 300,000 files ended after 8.4 s, and the plain form after 5.1 s (P18).
@@ -34,7 +34,8 @@ A closing line would not do: a list that lacks it looks like an old one. An open
 A model that wrote none of the fix showed that at 20 ms a write, 1,000 lines ended 20 s late. The lines that follow the timeout now go in writes of 16 KiB (`TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk`).
 An output can still be slower than the 10 µs allow for. No program can foresee that: it may have had no line to write until then, and a disk can slow down at any moment.
 
-## An output that is too slow
-A model that wrote none of the fix showed that this need not be foreseen: the command can stop and fail, as it does for a pipe. It now does, ten seconds after the timeout, for any output.
-The cost is that such a list is short. Its lines show that, the exit status is 4, and the error says to keep the list that was given.
-The same test has an output that takes 20 ms for each line. As an expected failure it allowed two seconds. It now allows a pipe's ten, and two writes: the command had been 20 s late.
+## What is left
+A model that wrote none of the fix reopened this. It need not be foreseen: the command could stop at the timeout and fail, as it does for a pipe, or write the unverified lines first. So P18 can be kept.
+We still finish a list that goes to a slow disk. It may replace the only one, and to be late loses nothing. What is left is that lateness.
+[To stop ten seconds after the timeout](../unmerged/b722-attempt.patch) was tried and undone. That is still late, and a command that was paused for 12 s then wrote 2 lines of 60,000 to a fast disk.
+The same test has the expected failure, with an output that takes 20 ms for each line.

@@ -116,11 +116,23 @@ func (globs Globs) checkSource(source string, isFolder, isAlone bool) error {
 		} else if isFolder && isAlone && len(g.names) > 1 && strings.Trim(g.names[len(g.names)-1], "*") == "" {
 			g.names = g.names[:len(g.names)-1]
 		}
-		if g.match(names, isFolder) || !isFolder && g.match(namesIn(source), false) {
+		if g.match(names, isFolder) || !isFolder && g.match(namesIn(source), false) || g.namesOtherwise(source, isFolder) {
 			return rpc.Errorf(rpc.Usage, "it is not stored, since --exclude %q matches this argument itself. Leave the argument out, or give a folder as FOLDER/. to store what is in it", g.text)
 		}
 	}
 	return nil
+}
+
+// beginsWithAnyName is true of "*/*.log", which is not meant for a folder that the user has not typed.
+func (g glob) beginsWithAnyName() bool { return !g.fromTop && g.names[0] == "*" }
+
+// namesOtherwise reports whether a pattern of several names matches an argument that is spelled from elsewhere, or through a link.
+func (g glob) namesOtherwise(source string, isFolder bool) bool {
+	typed, resolved := clientupload.PathsOnDisk(source)
+	if len(g.names) < 2 || g.beginsWithAnyName() || resolved == "" {
+		return false
+	}
+	return g.match(namesIn(typed), isFolder) || g.match(namesIn(resolved), isFolder) || g.throughLinks(resolved).match(namesIn(resolved), isFolder)
 }
 
 // writtenFromAbove returns the patterns that may reach into a folder from above it, as "node/config" does into "node".
@@ -133,8 +145,9 @@ func (globs Globs) writtenFromAbove(source string) (reaching []reachingGlob) {
 		}
 	}
 	for _, g := range globs {
-		for _, above := range [][]string{g.above(source), namesIn(typed), namesIn(resolved)} {
-			add(g, above)
+		if add(g, g.above(source)); !g.beginsWithAnyName() {
+			add(g, namesIn(typed))
+			add(g, namesIn(resolved))
 		}
 		add(g.throughLinks(resolved), namesIn(resolved))
 	}

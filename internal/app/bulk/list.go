@@ -37,7 +37,8 @@ var (
 
 // cutMark ends a line that had no line break, before another is added. The line is not erased, since it may be whole, and a file's
 // only record. It stays bad until a later one begins as it does. No path has a bare carriage return.
-const cutMark = "\r(cut short)"
+// The mark has a [lineStart], so that earlier releases refuse the line too.
+const cutMark = "\r(cut short) bafkr4aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa  -"
 
 // unmarked returns an unfinished line without a mark that was itself cut short, or the zeros that a power cut can leave.
 func unmarked(text string) string {
@@ -127,6 +128,7 @@ type Item struct {
 	// VerifyOnly means that CID is something that a name needs, such as a pack, and not the file at Path.
 	VerifyOnly bool
 
+	ends     time.Time
 	origin   origin
 	position Position
 	named    *namedFile // nil unless it is from [ItemsOf]. CID is then its [client.Content.Sum]
@@ -263,7 +265,7 @@ func parseRecord(line string) (Item, error) {
 	} else if err != nil {
 		return Item{}, err
 	}
-	item := Item{Path: r.Path, Root: r.Root, Term: r.Term, VerifyOnly: r.VerifyOnly, origin: r.origin, position: r.Position}
+	item := Item{Path: r.Path, Root: r.Root, Term: r.Term, VerifyOnly: r.VerifyOnly, ends: r.Ends, origin: r.origin, position: r.Position}
 	if len(r.RawPath) > 0 {
 		item.Path = string(r.RawPath)
 	}

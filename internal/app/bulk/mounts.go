@@ -18,7 +18,7 @@ import (
 // was mounted, and a later one removes the row only if the disk is still there. The note is in the name, so any machine can mirror.
 
 // mountNote is the key of that note in a row's Meta. The S3 front shows no key that begins so. Its value is LEVELS:FACT:DEPTH:TAG,
-// a space, and the [fingerprint] of that mount point, or of the source if it lies above. It is 0:0 if the file is on the root's disk.
+// or only the first two if the file is on the root's disk, or an earlier build wrote the row.
 //
 //	the nearest mount point  LEVELS                  FACT                                TAG
 //	lies within the source   folders above the file  the inode of its root               0
@@ -34,43 +34,8 @@ type mount struct {
 	// depth is 1 if a file system's root is mounted, 2 if a folder in that is, and so on, or 0 if that is not known. A container is given its
 	// folder as a mount whether or not the disk is there, but that is /node on a disk at /mnt, and /mnt/node without the disk.
 	// The folder's name would not do, since each snapshot has another.
-	depth  uint64
-	tag    uint64
-	within uint64 // folders from the mount point down to the one that the fingerprint is of
-	fingerprint
-}
-
-// fingerprint tells a folder from the one that a missing disk uncovers, where the paths and the mounts are the same, as in a container.
-// A snapshot keeps the first hash, and a copy on the same disk the second.
-type fingerprint struct {
-	folder     uint32 // of its inode and its birth time
-	fileSystem uint32
-}
-
-// parseNote returns how many of the fields a note has.
-func parseNote(note string) (levels int, m mount, fields int) {
-	fields, _ = fmt.Sscanf(note, "%d:%d:%d:%d %x:%x", &levels, &m.fact, &m.depth, &m.tag, &m.folder, &m.fileSystem)
-	if levels == 0 {
-		m.within = m.fact
-	}
-	return levels, m, fields
-}
-
-// follows reports whether a folder is known to be the one that a note is of, or a snapshot or a copy of it. On another file system
-// that is so only if all of each is mounted, and as far above: what a missing disk uncovers lies deeper in its own.
-func (now mount) follows(then mount) bool {
-	return now.folder == then.folder || now.depth == then.depth && (now.fileSystem == then.fileSystem || now.depth == 1 && now.within == then.within)
-}
-
-// renewNote keeps a row's note while that holds, since each new snapshot would otherwise change every row.
-func renewNote(old, fresh string) string {
-	oldLevels, then, _ := parseNote(old)
-	levels, now, _ := parseNote(fresh)
-	holds := now.follows(then) && then.folder != 0
-	if now.fingerprint = then.fingerprint; holds && now == then && levels == oldLevels {
-		return old
-	}
-	return fresh
+	depth uint64
+	tag   uint64
 }
 
 var numbers = regexp.MustCompile(`[-a-f]*[0-9][-0-9a-f]*`)
@@ -84,7 +49,7 @@ func pathTag(path string) uint64 {
 func (w *walked) noteFolder(folder, name string) {
 	inode, isMount, known := mountAt(folder)
 	if w.mountsUnknown = w.mountsUnknown || !known; isMount {
-		w.mounts[name] = mount{fact: inode, depth: mountDepth(folder), fingerprint: fingerprintOf(folder)}
+		w.mounts[name] = mount{fact: inode, depth: mountDepth(folder)}
 	}
 }
 
@@ -99,13 +64,13 @@ func noteSources(sources []*walked) {
 	}
 	for _, w := range sources {
 		if m, isMount := w.mounts["."]; isMount {
-			w.mounts["."] = mount{mounted, m.depth, withDepth[m.depth], 0, m.fingerprint}
+			w.mounts["."] = mount{mounted, m.depth, withDepth[m.depth]}
 		}
-		w.above, w.mountAbove.fingerprint = map[uint64]string{}, fingerprintOf(w.path)
+		w.above = map[uint64]string{}
 		for levels, dir := uint64(0), filepath.FromSlash(w.resolved); filepath.Dir(dir) != dir; levels, dir = levels+1, filepath.Dir(dir) {
 			_, isMount, _ := mountAt(dir)
 			if isMount && w.mountAbove.fact == 0 {
-				w.mountAbove.fact, w.mountAbove.within = levels, levels
+				w.mountAbove.fact = levels
 			}
 			if w.mountAbove.tag == 0 {
 				if w.above[pathTag(dir)] = dir; isMount && !isBoundOntoItself(dir) {
@@ -133,7 +98,7 @@ func (w *walked) mountOf(name string) string {
 }
 
 func (m mount) note(levels int) string {
-	return fmt.Sprintf("%d:%d:%d:%d %x:%x", levels, m.fact, m.depth, m.tag, m.folder, m.fileSystem)
+	return fmt.Sprintf("%d:%d:%d:%d", levels, m.fact, m.depth, m.tag)
 }
 
 // withMount returns attributes with another note, or with none.
@@ -156,7 +121,9 @@ func errUnmounted(format string, args ...any) error {
 
 // checkMounted refuses to remove a row, unless its file is known to be gone.
 func (d *onDisk) checkMounted(name string, object client.Object) error {
-	levels, then, fields := parseNote(object.Meta[mountNote])
+	var levels int
+	var then mount
+	fields, _ := fmt.Sscanf(object.Meta[mountNote], "%d:%d:%d:%d", &levels, &then.fact, &then.depth, &then.tag)
 	isNoted := fields >= 2 && levels >= 0 && levels <= strings.Count(name, "/")+1
 	point := name
 	for i := 0; isNoted && i < levels; i++ {
@@ -164,9 +131,6 @@ func (d *onDisk) checkMounted(name string, object client.Object) error {
 	}
 	if isNoted && levels > 0 && !slices.ContainsFunc(d.folders, func(w *walked) bool { return w.hasMount(point, then) }) {
 		return errUnmounted("%.200q was on a disk that is no longer mounted at %s", object.Key, within(d.folders[0].path, point))
-	}
-	if isNoted && then.folder != 0 && !slices.ContainsFunc(d.folders, func(w *walked) bool { return w.mountFor(levels, point).follows(then) }) {
-		return errUnmounted("%.200q was on another file system, and nothing shows that %s is a snapshot of that, so its disk may not be mounted", object.Key, within(d.folders[0].path, point))
 	}
 	for _, w := range d.folders {
 		isSame := then.tag != 0 && then.tag == w.mountAbove.tag && then.depth == w.mountAbove.depth
@@ -181,14 +145,6 @@ func (d *onDisk) checkMounted(name string, object client.Object) error {
 		}
 	}
 	return nil
-}
-
-// mountFor returns what a note with some levels is to be compared with.
-func (w *walked) mountFor(levels int, point string) mount {
-	if levels == 0 {
-		return w.mountAbove
-	}
-	return w.mounts[point]
 }
 
 // hasMount reports whether a folder of the source is still the mount point that a note says.

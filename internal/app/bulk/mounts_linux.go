@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path"
@@ -24,23 +23,6 @@ func mountAt(folder string) (inode uint64, isMount, known bool) {
 	}
 	isMount = own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || own.Dev_major != parent.Dev_major || own.Dev_minor != parent.Dev_minor
 	return own.Ino, isMount, isMount || own.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT != 0
-}
-
-// fingerprintOf goes by the device if the file system has no ID, and by the file system if it has no birth times.
-func fingerprintOf(folder string) fingerprint {
-	var own unix.Statx_t
-	var system unix.Statfs_t
-	if unix.Statx(unix.AT_FDCWD, folder+"/.", 0, unix.STATX_INO|unix.STATX_BTIME, &own) != nil || unix.Statfs(folder, &system) != nil {
-		return fingerprint{}
-	}
-	id, born := fmt.Sprint(system.Fsid), fmt.Sprint(own.Btime.Sec, own.Btime.Nsec)
-	if system.Fsid == (unix.Fsid{}) {
-		id = fmt.Sprint(own.Dev_major, own.Dev_minor)
-	}
-	if own.Mask&unix.STATX_BTIME == 0 {
-		born = id
-	}
-	return fingerprint{crc32.ChecksumIEEE(fmt.Append(nil, own.Ino, " ", born)) | 1, crc32.ChecksumIEEE([]byte(id)) | 1}
 }
 
 // mountDepth returns [mount.depth] of the mount at or above a folder.

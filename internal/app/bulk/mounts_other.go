@@ -19,8 +19,6 @@ func mountAt(folder string) (inode uint64, isMount, known bool) {
 	return 0, os.SameFile(own, point), err == nil
 }
 
-func fingerprintOf(string) fingerprint { return fingerprint{} }
-
 func mountDepth(string) uint64 { return 0 }
 
 func isBoundOntoItself(string) bool { return false }

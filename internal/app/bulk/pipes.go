@@ -54,8 +54,8 @@ func Output(ctx context.Context, grace time.Duration, w io.Writer) io.Writer {
 // promptWrite is how long a write may take and not count as waiting, so that a pipe that keeps up gets all of a long list.
 const promptWrite = 10 * time.Millisecond
 
-// MostGraces bounds the time in all writes, prompt or not, as a list may have millions of lines.
-const MostGraces = 5
+// mostGraces bounds the time in all writes, prompt or not, as a list may have millions of lines.
+const mostGraces = 5
 
 type output struct {
 	ctx   context.Context
@@ -79,7 +79,7 @@ func (o *output) Write(p []byte) (n int, _ error) {
 	if o.err == nil {
 		o.buffer = append(o.buffer[:0], p...)
 		began, over := time.Now(), o.ctx.Err() != nil
-		left := min(o.grace-o.waited+promptWrite, MostGraces*o.grace-o.spent)
+		left := min(o.grace-o.waited+promptWrite, mostGraces*o.grace-o.spent)
 		n, o.err = await(o.ctx, left, func() (int, error) { return o.pipe.Write(o.buffer) })
 		if took := time.Since(began); over {
 			o.spent, o.waited = o.spent+took, o.waited+max(took-promptWrite, 0)

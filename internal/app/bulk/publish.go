@@ -188,7 +188,6 @@ func (p *publisher) send(ctx context.Context, s *Store, f *uploaded, mayPutOff b
 			return errNotUrgent
 		}
 	}
-	f.mount = renewNote(old.Meta[mountNote], f.mount)
 	f.read, f.mayChangeUnseen = time.Now(), s.mirrors && s.DryRun == nil && f.size() > 0 && !showsWrites(f.path)
 	opts := append(s.optionsFor(f.upload), client.WithSpareQuota(versionQuota+p.unnamed.Load()))
 	content, isOld, err := p.contentOf(verify.PassingSilentHosts(ctx), s, f.upload, old.Content, opts)

@@ -193,7 +193,7 @@ func (r *Restore) plan(items []Item) []*download {
 		case replaced && r.Latest:
 			continue
 		case seen[version{d.name, d.CID}] != nil:
-			if first := seen[version{d.name, d.CID}]; first.Term.IsTemporary() { // It has been stored again, and that may outlast it.
+			if first := seen[version{d.name, d.CID}]; first.Term.IsTemporary() && (!item.Term.IsTemporary() || !item.ends.Before(first.ends)) {
 				first.Item = item
 			}
 			continue

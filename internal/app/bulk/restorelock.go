@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/client/errs"
@@ -34,7 +35,7 @@ func (n *NameRestore) lock(ctx context.Context, folder string) error {
 		return fmt.Errorf("%w; %s", err, intoAdvice)
 	}
 	defer root.Close()
-	for {
+	for waited := false; ; waited = true {
 		f, err := root.OpenFile(n.lockFile(), os.O_RDWR|os.O_CREATE, 0o666)
 		if err != nil {
 			n.locks[dir] = nil
@@ -42,7 +43,9 @@ func (n *NameRestore) lock(ctx context.Context, folder string) error {
 		} else if disk.TryLock(f) {
 			locked, _ := f.Stat()
 			if named, err := root.Stat(n.lockFile()); err == nil && os.SameFile(locked, named) { // Its last holder may have removed it meanwhile.
-				n.locks[dir] = f
+				if n.locks[dir] = f; waited {
+					return n.checkNotOvertaken(folder)
+				}
 				return nil
 			}
 		}
@@ -50,6 +53,20 @@ func (n *NameRestore) lock(ctx context.Context, folder string) error {
 			return errs.Interrupted(ctx, errOtherRestore(dir))
 		}
 	}
+}
+
+// checkNotOvertaken keeps restores that have waited together from taking a folder back to an older version.
+func (n *NameRestore) checkNotOvertaken(folder string) error {
+	record, err := readRecord(within(n.Into, folder))
+	for _, r := range record {
+		var number uint64
+		now := n.restoring(folder)
+		_, _ = fmt.Sscanf(r.Version, now.name()+"@%d", &number) // It stays zero for another name.
+		if number > n.Version.Version() && (strings.HasPrefix(r.scope(), now.scope()) || strings.HasPrefix(now.scope(), r.scope())) {
+			return rpc.Errorf(rpc.Failed, "version %d has been restored into %s while this restore of version %d waited, so nothing is written", number, n.Into, n.Version.Version())
+		}
+	}
+	return err
 }
 
 func (n *NameRestore) unlock() {

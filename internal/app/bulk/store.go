@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/api"
 	clientupload "github.com/ferrowood/holdfast/internal/client/upload"
 	"github.com/ferrowood/holdfast/internal/client/wiring"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -107,7 +106,7 @@ func (s *Store) run(ctx context.Context, paths []string) {
 func (s *Store) storeAll(ctx context.Context, files []*entry, hurried bool) (refused []*entry) {
 	window := newWindow(ctx, &s.Progress)
 	if c, ok := s.Sink.(*client.Client); ok {
-		window.heldUp, window.sent = wiring.Of(c).Uploader.HeldUp, wiring.Of(c).Core.Sent
+		window.heldUp = wiring.Of(c).Uploader.HeldUp
 	}
 	return round(files, withinDescriptors(widest), func(e *entry) bool {
 		u := s.uploadOf(e)
@@ -118,7 +117,7 @@ func (s *Store) storeAll(ctx context.Context, files []*entry, hurried bool) (ref
 			trying = noDeadline{ctx}
 		}
 		if result.Err == nil {
-			result.Err = window.through(u.size(), func() bool { return s.seemsStored(ctx, u) }, func() error {
+			result.Err = window.through(u.size(), func() error {
 				if s.removes(u) && ctx.Err() == nil { // That may search every process, and the store fails anyway.
 					if err := s.checkAtRest(u.path); err != nil {
 						return err
@@ -142,25 +141,6 @@ func (s *Store) storeAll(ctx context.Context, files []*entry, hurried bool) (ref
 		}
 		return true
 	})
-}
-
-// seemsStored reports whether the keepers say that the swarm has a file. It does not read one in parts, whose store is busy hashing anyway.
-func (s *Store) seemsStored(ctx context.Context, u upload) bool {
-	c, ok := s.Sink.(*client.Client)
-	if !ok || u.size() > wiring.Of(c).Core.PartSize() {
-		return false
-	}
-	f, err := u.open()
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	cid, ok := hash(ctx, io.NewSectionReader(f, 0, u.size()))
-	if !ok {
-		return false
-	}
-	report, err := c.QuickStat(ctx, cid)
-	return err == nil && report.Term == s.Term && (report.State == api.FileWhole || report.State == api.FileRepairing)
 }
 
 // finish reports a file, and removes it if it is acknowledged and still hashes to sum.

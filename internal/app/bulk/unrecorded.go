@@ -39,6 +39,11 @@ func (n *NameRestore) mark(path string) {
 // isMarked reports whether a restore of the name wrote a file under a key that ends in its present path.
 func (n *NameRestore) isMarked(path string) bool {
 	marks := attribute(within(n.Into, path), markAttribute, 2*client.MaxKey+4)
+	for above := n.stripped; len(marks) > 0 && above != ""; { // Another folder of the name may have been restored beside this one.
+		if above = above[:strings.LastIndex(above[:len(above)-1], "/")+1]; bytes.HasPrefix(marks, n.markOf(above+path)) {
+			return false
+		}
+	}
 	return len(marks) > 0 && bytes.Contains(marks, n.markOf(path))
 }
 

@@ -22,7 +22,7 @@ func TestWindowFollowsTheLink(t *testing.T) {
 			w := newWindow(t.Context(), new(Progress))
 			var sharing atomic.Int64
 			each(make([]int, 500), widest, func(int) {
-				_ = w.through(0, nil, func() error {
+				_ = w.through(0, func() error {
 					time.Sleep(time.Second/2 + c.each*time.Duration(sharing.Add(1)))
 					sharing.Add(-1)
 					return nil
@@ -55,7 +55,7 @@ func TestWindowGivesUpOnlyOnASwarmThatTakesNothing(t *testing.T) {
 			var tried atomic.Int64
 			each(make([]int, 500), widest, func(int) {
 				var n int64
-				err := w.through(0, nil, func() error {
+				err := w.through(0, func() error {
 					n = tried.Add(1)
 					time.Sleep(3*time.Second + time.Duration(n))
 					return c.outcome(n)
@@ -77,7 +77,7 @@ func TestStoresThatASilentHostHoldsUpLeaveTheWindowToOthers(t *testing.T) {
 		var started, heldUp atomic.Int64
 		w.heldUp = func() int { return int(heldUp.Load()) }
 		each(make([]int, 100), widest, func(int) {
-			_ = w.through(0, nil, func() error {
+			_ = w.through(0, func() error {
 				n := started.Add(1)
 				if time.Sleep(time.Second); n <= firstWidth {
 					heldUp.Add(1)

@@ -14,7 +14,6 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/format/unit"
-	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func newVerify() *cobra.Command {
@@ -145,8 +144,6 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 			return failed.stoppedBy(fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total))
 		} else if (untried || errors.Is(verdict.Err, client.ErrNoKeeper)) && !wantsJSON(cmd) {
 			return failed.stoppedBy(fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err))
-		} else if isTimed && at.Nth > 1 && time.Since(deadline) > bulk.MostGraces*outputGrace { // as for a pipe. The lines so far show that more were due.
-			return failed.stoppedBy(rpc.Errorf(rpc.Unavailable, "timed out, and the output is too slow to list the last %d files: keep the list that was given", len(items)))
 		} else if err := printVerdict(cmd, items[0], at, verdict); err != nil {
 			return failed.stoppedBy(err)
 		} else if ctx.Err() == nil && out.Flush() != nil {

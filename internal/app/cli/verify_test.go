@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/client/clienttest"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -93,17 +94,14 @@ func (d thinLink) Write(p []byte) (int, error) {
 
 // A write for each line would take half of the timeout, so there is time for them all.
 func TestVerifyInJSONEndsAtItsTimeoutOnASlowDisk(t *testing.T) {
-	if err := verifyWithNoKeeper(t, slowDisk(20*time.Millisecond), outputGrace); err != nil {
+	if err := verifyWithNoKeeper(t, slowDisk(20*time.Millisecond)); err != nil {
 		t.Error(err)
 	}
-	// One that cannot take them all has as long as a pipe, and then two writes that are under way.
-	if err := verifyWithNoKeeper(t, thinLink(20*time.Millisecond), (bulk.MostGraces+2)*outputGrace); err != nil {
-		t.Error(err)
-	}
+	knownbug.Shows(t, "B722", verifyWithNoKeeper(t, thinLink(20*time.Millisecond)))
 }
 
 // verifyWithNoKeeper returns an error if the command ends late.
-func verifyWithNoKeeper(t *testing.T, out io.Writer, allowed time.Duration) (late error) {
+func verifyWithNoKeeper(t *testing.T, out io.Writer) (late error) {
 	n := newTestNetwork(t)
 	n.run(n.dir, "operator add alice")
 	synctest.Test(t, func(t *testing.T) {
@@ -118,7 +116,7 @@ func verifyWithNoKeeper(t *testing.T, out io.Writer, allowed time.Duration) (lat
 		if err := verifyWithin(t, c, timeout, out, io.Discard); codeOf(err) != rpc.Unavailable {
 			t.Fatalf("it ended with %v", err)
 		}
-		if over := time.Since(began) - timeout; over > allowed {
+		if over := time.Since(began) - timeout; over > outputGrace {
 			late = fmt.Errorf("it ended %v after its timeout", over)
 		}
 	})

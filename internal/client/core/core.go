@@ -48,7 +48,6 @@ type Core struct {
 	background backgroundCalls
 	search     keeperSearch
 	received   atomic.Int64
-	sent       atomic.Int64
 	compared   atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds
 }
 
@@ -87,9 +86,6 @@ func (c *Core) Close() {
 
 // Received returns the bytes that have arrived on all connections.
 func (c *Core) Received() int64 { return c.received.Load() }
-
-// Sent returns the bytes that have been written to all connections.
-func (c *Core) Sent() int64 { return c.sent.Load() }
 
 // Trust has the newest signed set, and the keys that are revoked.
 func (c *Core) Trust() *identity.Trust { return c.RPC.Self().Trust() }

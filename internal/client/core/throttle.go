@@ -33,7 +33,7 @@ func newThrottle(bytesPerSecond int64) Throttle {
 	}
 }
 
-// meter has what passes a connection counted, and what arrives charged.
+// meter has what arrives on a connection counted and charged.
 func (c *Core) meter(conn net.Conn) net.Conn { return meteredConn{conn, c} }
 
 type meteredConn struct {
@@ -45,12 +45,6 @@ func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.core.received.Add(int64(n))
 	charge(c.core.Throttle.Wire, int64(n))
-	return n, err
-}
-
-func (c meteredConn) Write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
-	c.core.sent.Add(int64(n))
 	return n, err
 }
 

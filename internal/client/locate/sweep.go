@@ -136,7 +136,7 @@ func (s *sweep) run(ctx context.Context, calls chan struct{}, allAsked func()) {
 func (s *sweep) settle() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.settled = true
+	s.settled = s.answers > 0 // or it may be our own link that was down
 }
 
 func (s *sweep) finish() {

@@ -49,3 +49,40 @@ func TestTwoRestoresIntoOneFolderDoNotMixTheirVersions(t *testing.T) {
 		}
 	})
 }
+
+// B5562
+func TestARestoreThatHasWaitedDoesNotUndoALaterVersion(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, dir := rig.NewSwarm(t), t.TempDir()
+		s.Write(s.OpenName("n"), rig.Contents{"a": "1"})
+		s.Write(s.OpenName("n"), rig.Contents{"a": string(rig.Random(1 << 20))})
+		slowReader := s.ClientWith(s.Operator, nil, client.WithRate(100_000))
+		name, err := slowReader.OpenName("n")
+		s.Must(err)
+		latest, err := name.Snapshot(t.Context())
+		s.Must(err)
+		slow := make(chan error)
+		go func() {
+			job := &bulk.Restore{Source: bulk.From(slowReader), Report: func(bulk.Result) {}}
+			_, err := (&bulk.NameRestore{Restore: job, Client: slowReader, Version: latest, Into: dir}).Run(t.Context())
+			slow <- err
+		}()
+		time.Sleep(2 * time.Second)
+		if _, err := restoreOver(s, dir, "n@1", 0); err == nil {
+			t.Error("the folder went back to version 1")
+		}
+		s.Must(<-slow)
+	})
+}
+
+// B5150
+func TestAnotherFolderOfTheNameMayLieWithinARestore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, dir := rig.NewSwarm(t), t.TempDir()
+		s.Write(s.OpenName("n"), rig.Contents{"state/f": "1", "config/g": "2"})
+		_, err := restoreOver(s, filepath.Join(dir, "state"), "n/state/", 1)
+		s.Must(err)
+		_, err = restoreOver(s, dir, "n/config/", 1)
+		s.Must(err)
+	})
+}
