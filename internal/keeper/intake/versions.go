@@ -29,7 +29,7 @@ func (s *Service) admitVersion(ctx context.Context, operator identity.ID, req ap
 		f.advance.writer = req.Advance.Writer
 		if f.advance.swap, err = s.names.CheckAdvance(ctx, operator, f.entry, *req.Advance); f.advance.swap != nil {
 			f.advance.removes = req.Advance.Removes && f.entry.Param > 1 // A resume may follow no head.
-			f.copies = nil // Hosts may have kept an earlier try, but only a commit swaps the head.
+			f.copies = nil                                               // Hosts may have kept an earlier try, but only a commit swaps the head.
 		}
 	case !slices.ContainsFunc(s.Catalog.Find(f.entry.CID), func(c catalog.Found) bool { return c.Place.Entry == f.entry }):
 		return rpc.Errorf(rpc.Usage, "a new version of a name must be offered with its signed statement")
