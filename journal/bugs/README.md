@@ -264,7 +264,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B712](b712-untrash-deleted-a-damaged-copy.md) | `untrash` deleted a damaged copy that had the pages which its slot lacked | fixed |
 | [B720](b720-status-said-that-stores-are-taken-with-no-quorum.md) | `status` said that stores are taken while the keepers had no quorum | fixed |
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
-| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | fixed |
+| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hostile hosts can give an honest host's seat to an accomplice | **partly fixed** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
@@ -627,7 +627,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2283](b2283-parts-spent-the-quota.md) | a large upload that meets the quota midway leaves its first parts charged | **partly fixed** |
 | [B2284](b2284-a-slow-put-listed-old-bytes-last.md) | overlapping runs of `put` ended the list with the old bytes | fixed |
 | [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that `put` once could not find or read fails a list for as long as it has no file at all | **partly fixed** |
-| [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` whose `--timeout` is too short for eight files at once stores none of them | fixed |
+| [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` whose `--timeout` is too short for eight files at once stores none of them | **open** |
 | [B2287](b2287-put-ran-out-of-descriptors.md) | `put` of a folder failed under `ulimit -n 64` | fixed |
 | [B2300](b2300-overrule-lost-the-catalog.md) | `keeper announce --overrule` lost the catalog if the member that was left was behind | fixed |
 | [B2301](b2301-one-bad-disk-stopped-a-count.md) | one read-only disk kept every host of a `--count` from starting | fixed |
@@ -814,7 +814,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5129](b5129-waiting-temporary-puts-took-every-turn.md) | temporary PUTs that waited for room took every turn of a front | fixed |
 | [B5130](b5130-an-ended-object-flickered.md) | after a keeper's restart, an ended object went from 404 to 200 and back | fixed |
 | [B5150](b5150-a-restore-into-a-folder-with-no-record.md) | `get --name` can mix two states, with exit 0, if an old version's files were copied into its folder without their attributes | **partly fixed** |
-| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` in a container can remove an unmounted disk's files from the name, if the source lies as deep on the disk as beneath it | fixed |
+| [B5151](b5151-a-mirror-misses-a-disk-at-or-above-its-source.md) | `put --mirror` in a container can remove an unmounted disk's files from the name, if the source lies as deep on the disk as beneath it | **partly fixed** |
 | [B5152](b5152-a-mirror-misses-a-hidden-mapping.md) | `put --mirror` missed writes through `mmap` by another user or container, and could store a state that never existed | fixed |
 | [B5153](b5153-a-key-leaves-if-a-complete-omits-a-part.md) | a private key can be published through S3, if a large upload has a part in the middle of the key and is completed without it | **partly fixed** |
 | [B5154](b5154-a-permanent-put-names-an-end.md) | the answer to an S3 PUT could give an expiry date for an object that stays for good | fixed |
@@ -843,7 +843,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5380](b5380-a-restore-advised-deleting-a-last-copy.md) | `get --name` told the owner to delete the only copy of a file | fixed |
 | [B5381](b5381-a-restore-waited-for-a-keeper.md) | with no keeper, one file of the user's made `get --name NAME@N` take minutes, or fail | fixed |
 | [B5382](b5382-a-dry-run-refused-what-fits.md) | `put --dry-run` refused runs that fit easily | fixed |
-| [B5383](b5383-a-mirror-in-a-sandbox-misses-a-disk.md) | `put --mirror` can remove an unmounted disk's files from the name, if it runs in a container and the last mirror did not, or the reverse | fixed |
+| [B5383](b5383-a-mirror-in-a-sandbox-misses-a-disk.md) | `put --mirror` can remove an unmounted disk's files from the name, if it runs in a container and the last mirror did not, or the reverse | **partly fixed** |
 | [B5384](b5384-mirrors-were-refused-with-no-disk-missing.md) | mirrors were refused until an `rm`, with no disk missing | fixed |
 | [B5385](b5385-an-empty-file-was-never-left-over.md) | a restore into a folder with no record mixed two states if the left-over file was empty | fixed |
 | [B5440](b5440-robberies-that-passed-for-levelling.md) | the drill's judge took six robberies for levelling | fixed |
@@ -862,14 +862,18 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5533](b5533-the-witnesses-shrank-after-an-outage.md) | after a wide outage the hosts that had stayed became the only witnesses, so one death stopped stores and names | fixed |
 | [B5534](b5534-a-dead-host-got-its-successors-proof.md) | `stat` could give a dead host its successor's last proof | fixed |
 | [B5560](b5560-a-search-that-timed-out-denied-a-name.md) | with no keeper, a search that only timed out said that no host had a version of the name | fixed |
-| [B5561](b5561-a-timeout-during-a-read-was-exit-1.md) | a `put` whose time ran out while it read a file failed that as `failed`, and not as `busy` | fixed |
 | [B5562](b5562-two-restores-mixed-their-versions.md) | two restores into one folder both exited 0, and left a mix of two versions | fixed |
+| [B5563](b5563-an-exclude-from-above-was-missed-by-another-spelling.md) | an `--exclude` that named a folder from above published it, if the source was spelled another way | **partly fixed** |
+| [B5564](b5564-a-full-quota-kept-a-name-from-being-resumed.md) | after a lost catalog, an operator with a full quota could not resume its names | fixed |
+| [B5565](b5565-a-file-that-was-moved-aside-was-never-left-over.md) | a file that a restore had put at `PATH.~1~` was never left over | fixed |
+| [B5566](b5566-a-restore-printed-the-term-that-had-ended.md) | `get --json --list` printed the first term of a file that its list had under two | fixed |
 | [B5590](b5590-a-restored-file-was-moved-back-and-lost.md) | rclone deleted a file that it had restored from a temporary object, when it was to store that for good | fixed |
 | [B5591](b5591-early-parts-filled-a-small-tmpdir.md) | parts that came early could fill a small `TMPDIR` | fixed |
 | [B5592](b5592-hosts-in-one-pool-were-counted-twice.md) | the free space of a Btrfs or ZFS pool was counted once for each host in it | fixed |
 | [B5593](b5593-a-moved-file-kept-its-old-term.md) | `rclone move` of a file with unchanged bytes deleted it, and its object kept the old end | fixed |
 | [B5594](b5594-a-lost-object-passed-for-sound-while-keepers-restarted.md) | while keepers restarted, a plain `rclone move` deleted the last copy of a lost object | fixed |
 | [B5620](b5620-the-check-hid-a-loss-behind-its-setup.md) | the check said that its own setup had failed, when the product had lost files | fixed |
+| [B5621](b5621-a-timeout-during-a-read-was-exit-1.md) | a `put` whose time ran out while it read a file failed that as `failed`, and not as `busy` | fixed |
 | [B5650](b5650-an-expected-failure-did-not-show.md) | CI failed because the expected failure of B490 did not show in one run | fixed |
 | [B5651](b5651-forgotten-rebuilds-stopped-repair.md) | early rebuilds that a keeper forgot kept their hosts from all repair for a deadline | fixed |
 | [B5652](b5652-a-new-client-stalled-on-old-hosts.md) | a client of 0.2.0 could not make a relayed store through hosts of 9bc13c75 | fixed |
