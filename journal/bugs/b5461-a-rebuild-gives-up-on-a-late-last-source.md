@@ -23,3 +23,4 @@ A source that answers its keeper and never a rebuilder holds a rebuild for a gra
 
 ## Tests
 `TestAFileAtKSlotsIsRebuiltInTimeThoughOneSourceAnswersLate` in `internal/keeper/tests/repair`, with delays of up to four minutes.
+The seed no longer meets this case: it and four more of its mix end with the same checksums with and without the fix. Two of them break `progress` either way. So the cost was not measured in the simulator.
