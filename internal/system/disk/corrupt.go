@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -59,12 +61,17 @@ func LatestFolder(path string) string {
 	return last
 }
 
+// renewals goes by the highest number, since the admin may have deleted any folder before that.
 func renewals(path string) (last, next string) {
-	last, next = path, path+"-anew-2"
-	for n := 3; isListed(next); n++ {
-		last, next = next, fmt.Sprint(path, "-anew-", n)
+	last, highest := path, 1
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	for _, e := range entries {
+		number, isRenewal := strings.CutPrefix(e.Name(), filepath.Base(path)+"-anew-")
+		if n, err := strconv.Atoi(number); isRenewal && err == nil && n > highest {
+			last, highest = path+"-anew-"+number, n
+		}
 	}
-	return last, next
+	return last, fmt.Sprint(path, "-anew-", highest+1)
 }
 
 // Renew makes an empty [LatestFolder] if the last one is corrupt, or has a corrupt file of some name.

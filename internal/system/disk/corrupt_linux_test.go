@@ -43,3 +43,12 @@ func TestGoingRoundACorruptFolderKeepsWhatIsSound(t *testing.T) {
 		t.Errorf("once the old folder is mended, the data is in %s: %v", got, err)
 	}
 }
+
+func TestTheLatestFolderIsFoundThoughEarlierOnesAreDeleted(t *testing.T) {
+	data := filepath.Join(t.TempDir(), "data")
+	if err := os.Mkdir(data+"-anew-3", 0o700); err != nil {
+		t.Fatal(err)
+	} else if got := LatestFolder(data); got != data+"-anew-3" {
+		t.Errorf("got %s", got)
+	}
+}
