@@ -53,15 +53,14 @@ func (r *tempRoom) hold(u *upload, size int64) (giveBack func()) {
 	return r.count(func(sign int64) { r.held, u.held = r.held+sign*max(size, leastSpooled), u.held+sign*size })
 }
 
-// forEarly returns the most bytes of spools beside which a part may come early. On a small disk that is half, or such parts would leave no room for the next.
+// forEarly returns the most bytes of spools beside which a part may come early. On a small disk that is half of what is free, or such parts
+// would leave no room for the next. Spools are not added back to that, as their bytes may not have been written yet.
 func (r *tempRoom) forEarly() int64 {
 	free, err := r.free()
 	if err != nil {
 		return maxSpooledEarly // If TMPDIR is unusable, the spool's error says so.
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return min(maxSpooledEarly, (free+r.spooled)/2)
+	return min(maxSpooledEarly, free/2)
 }
 
 // spool returns a function that gives the room back, or else a channel that is closed when it is worth asking again.

@@ -108,12 +108,16 @@ func TestTheSearchPassesOverMissingNumbersOnlyOnceRoomRunsOut(t *testing.T) {
 // B5591.
 func TestPartsThatComeEarlyDoNotFillASmallDisk(t *testing.T) {
 	const disk, part = 2 << 30, 64 << 20
-	var written int64
-	room := tempRoom{free: func() (int64, error) { return disk - written, nil }}
-	for giveBack, _ := room.spool(part, false); giveBack != nil; giveBack, _ = room.spool(part, false) {
-		written += part
-	}
-	if next, _ := room.spool(part, true); written != disk/2 || next == nil {
-		t.Errorf("early parts take %d of %d bytes; the next has room: %v", written, int64(disk), next != nil)
+	for _, together := range []bool{false, true} { // Parts that arrive together have their room before any is written.
+		var taken, written int64
+		room := tempRoom{free: func() (int64, error) { return disk - written, nil }}
+		for giveBack, _ := room.spool(part, false); giveBack != nil; giveBack, _ = room.spool(part, false) {
+			if taken += part; !together {
+				written = taken
+			}
+		}
+		if next, _ := room.spool(part, true); taken > disk/2 || taken < disk/3-part || next == nil {
+			t.Errorf("early parts take %d of %d bytes (together: %v); the next has room: %v", taken, int64(disk), together, next != nil)
+		}
 	}
 }
