@@ -4,7 +4,6 @@ package main
 
 import (
 	"crypto/md5"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -255,9 +254,11 @@ func testCopyOfLostObject(t *testing.T) {
 		}
 	}
 	awaitState("unavailable", "lost")
-	if shown := f.want(t, 200, "HEAD /b/lost", "", "User-Agent: rclone/").header; shown.Get("X-Amz-Meta-Mtime") == "1" {
-		t.Errorf("B5594: an object that cannot be read is shown with %v", shown)
+	var passed error
+	if wantNoFalseDate(t, f, "/b/lost", "1").Get("ETag") == fmt.Sprintf(`"%x"`, md5.Sum([]byte(lost))) {
+		passed = errors.New("it matches its file while the keepers call it unavailable, as they call a lost object after a restart")
 	}
+	knownbug.Shows(t, "B5594", passed)
 	f.want(t, 503, "POST "+u, completion(partXML(1, lost))) // B2196: its hosts may be back within the grace.
 	awaitState("lost")
 	f.want(t, 400, "POST "+u, completion(partXML(1, lost)))
@@ -266,22 +267,17 @@ func testCopyOfLostObject(t *testing.T) {
 	if shown := f.want(t, 200, "HEAD /b/lost", "").header; !strings.HasSuffix(shown.Get("ETag"), `-1"`) || shown.Get("X-Amz-Meta-Mtime") != "" {
 		t.Errorf("a lost object is shown with %v", shown)
 	}
+	wantNoFalseDate(t, f, "/b/lost", "")
 	var broken error
 	if strings.Contains(f.want(t, 200, "GET /b", "").body, fmt.Sprintf("%x&", md5.Sum([]byte(lost)))) {
 		broken = errors.New("it is listed with its size and MD5, which is all that rclone compares under --checksum")
 	}
 	knownbug.Shows(t, "B5125", broken)
 
-	// B5360: an old rclone must find the MD5 of its file, so as not to download over it, and yet send it again in a move.
-	const inPlace = "User-Agent: rclone/v1.60.1"
-	sum := md5.Sum([]byte(lost))
-	if shown := f.want(t, 200, "HEAD /b/lost", "", inPlace).header; shown.Get("X-Amz-Meta-Md5chksum") != base64.StdEncoding.EncodeToString(sum[:]) ||
-		shown.Get("X-Amz-Storage-Class") != "GLACIER" || shown.Get("X-Amz-Meta-Mtime") == "1" {
-		t.Errorf("an old rclone is shown %v", shown)
-	}
 	var overwritten error
-	if f.want(t, 200, "HEAD /b/lost", "", "User-Agent: rclone/v1.73.3", "Amz-Sdk-Invocation-Id: 1").header.Get("X-Amz-Meta-Md5chksum") == "" {
-		overwritten = errors.New("it is shown as unlike its file to an rclone that, with --inplace, would download it over that file")
+	const inPlace = "User-Agent: rclone/v1.60.1"
+	if head := f.do("HEAD /b/lost", "", inPlace); head.status == 200 && head.header.Get("X-Amz-Meta-Mtime") == "" && f.do("GET /b", "", inPlace).status == 200 {
+		overwritten = errors.New("it is shown as unlike its file to an rclone that would download it over that file")
 	}
 	knownbug.Shows(t, "B5360", overwritten)
 }

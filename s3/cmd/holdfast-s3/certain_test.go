@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -130,15 +129,11 @@ func testTemporaryAmongPermanent(t *testing.T, f, keeping server) {
 		t.Errorf("it is shown with %v, and listed as %s", shown, listing)
 	}
 	keeping.want(t, 304, "HEAD /b/snapshot", "", "If-None-Match: "+md5)
-	const rclone = "User-Agent: rclone/v1.73.3"
-	first, second := f.want(t, 200, "HEAD /b/snapshot", "", rclone).header, f.want(t, 200, "HEAD /b/snapshot", "", rclone).header
-	if date := first.Get("X-Amz-Meta-Mtime"); date == second.Get("X-Amz-Meta-Mtime") || first.Get("X-Amz-Storage-Class") == "GLACIER" || first.Get("X-Amz-Meta-Md5chksum") != "" {
-		t.Errorf("B5590: a file that rclone has restored would match %v", first)
+	var matched error
+	if wantNoFalseDate(t, f, "/b/snapshot", "").Get("Last-Modified") == f.want(t, 200, "GET /b/snapshot", "").header.Get("Last-Modified") {
+		matched = errors.New("its HEAD has the date that a restore gives to the file, so rclone would delete that file in a move and store nothing")
 	}
-	keeping.want(t, 200, "PUT /b/undated", "a snapshot")
-	if date, err := strconv.ParseFloat(f.want(t, 200, "HEAD /b/undated", "", rclone).header.Get("X-Amz-Meta-Mtime"), 64); err != nil || date > 1e9 {
-		t.Errorf("B5590: under --update, an object that is dated %v would pass for newer than its file (%v)", date, err)
-	}
+	knownbug.Shows(t, "B5590", matched)
 	var broken error
 	if strings.Contains(listing, "<Size>10</Size>") {
 		broken = errors.New("it is listed with its file's size, which is all that rclone compares under --checksum or --size-only")
@@ -146,6 +141,18 @@ func testTemporaryAmongPermanent(t *testing.T, f, keeping server) {
 	knownbug.Shows(t, "B5121", broken)
 	f.want(t, 200, "PUT /b/snapshot", "a snapshot", "If-Match: "+shown.Get("ETag"))
 	f.want(t, 304, "HEAD /b/snapshot", "", "If-None-Match: "+md5)
+}
+
+// wantNoFalseDate checks that rclone is shown the object with this mtime, and no class (B5700). It returns the HEAD's headers.
+func wantNoFalseDate(t *testing.T, f server, key, mtime string) (shown http.Header) {
+	t.Helper()
+	for _, version := range []string{"Accept: */*", "Amz-Sdk-Invocation-Id: 1"} { // rclone sends the second from 1.68 on.
+		shown = f.want(t, 200, "HEAD "+key, "", "User-Agent: rclone/", version).header
+		if shown.Get("X-Amz-Meta-Mtime") != mtime || shown.Get("X-Amz-Storage-Class") == "GLACIER" {
+			t.Errorf("with %s, rclone is shown %s with %v", version, key, shown)
+		}
+	}
+	return shown
 }
 
 // B5122

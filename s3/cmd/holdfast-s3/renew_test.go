@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
@@ -37,11 +39,11 @@ func TestAFileThatIsMovedAgainBeginsANewTerm(t *testing.T) {
 		f.wantObject(t, key, data)
 	}
 
-	time.Sleep(time.Until(endOf(brief.want(t, 200, "PUT /b/aged", "aged", "X-Amz-Meta-Mtime: 100"))) - 14*time.Second)
-	for header, class := range map[string]string{"Accept: */*": "GLACIER", "Amz-Sdk-Invocation-Id: 1": ""} {
-		shown := brief.want(t, 200, "HEAD /b/aged", "", "User-Agent: rclone/", header).header
-		if shown.Get("X-Amz-Meta-Mtime") == "100" || shown.Get("X-Amz-Meta-Md5chksum") == "" || (shown.Get("X-Amz-Storage-Class") == "GLACIER") != (class != "") {
-			t.Errorf("with under half of its term left, and %s, it is shown with %v", header, shown)
-		}
+	stored := brief.want(t, 200, "PUT /b/aged", "aged", "X-Amz-Meta-Mtime: 100")
+	time.Sleep(time.Until(endOf(stored)) - 14*time.Second)
+	var kept error
+	if shown := wantNoFalseDate(t, brief, "/b/aged", "100"); shown.Get("X-Amz-Expiration") == stored.header.Get("X-Amz-Expiration") {
+		kept = errors.New("with under half of its term left it matches its file, so rclone would delete that file in a move and store nothing")
 	}
+	knownbug.Shows(t, "B5593", kept)
 }

@@ -1,39 +1,21 @@
 package front
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
-	"time"
-
-	"github.com/gofiber/fiber/v3"
 
 	"github.com/ferrowood/holdfast/client"
 )
 
-// headDoubt is how long after a failed HEAD rclone's listing may come. It retries that too, with pauses of up to five minutes.
-const headDoubt = 15 * time.Minute
-
-// noteFailedHeads is a middleware.
-func (f *front) noteFailedHeads(c fiber.Ctx) error {
-	err := c.Next()
-	if c.Method() == http.MethodHead && c.Response().StatusCode() >= http.StatusInternalServerError && isRclone(&c.Request().Header) {
-		f.headFailed.Store(new(time.Now()))
-	}
-	return err
-}
-
-func (f *front) headMayHaveFailed() bool { return time.Since(*f.headFailed.Load()) < headDoubt }
-
-// checkFolder refuses rclone a listing of KEY/ if KEY is an object. Before 1.72 it takes a path whose HEAD has failed for a folder, and would
-// sync that over the local one. If the folder has keys, rclone may mean it, so it is refused only while a HEAD may have failed of late.
-// Other clients may list it to learn that the key is no folder.
-func (f *front) checkFolder(request context.Context, snapshot *client.Snapshot, options client.ListOptions, isEmpty bool) error {
+// checkEmptyFolder refuses rclone an empty listing of KEY/ if KEY is an object. rclone takes a path whose HEAD has failed for a
+// folder, and would sync that empty folder over the local one. Other clients may list it to learn that the key is no folder.
+func (f *front) checkEmptyFolder(request context.Context, snapshot *client.Snapshot, options client.ListOptions) error {
 	key, isFolder := strings.CutSuffix(options.Prefix, "/")
 	isFirstPage := options.After == "" && options.From == ""
-	if !isFolder || key == "" || !isFirstPage || !isRclone(&httpOf(request).Request.Header) || !isEmpty && !f.headMayHaveFailed() {
+	if !isFolder || key == "" || !isFirstPage || !bytes.HasPrefix(httpOf(request).Request.Header.UserAgent(), []byte("rclone/")) {
 		return nil
 	}
 	o, err := snapshot.Stat(f.life, key)
@@ -41,7 +23,7 @@ func (f *front) checkFolder(request context.Context, snapshot *client.Snapshot, 
 		err = f.client.CheckRunning(f.life, o.Content)
 	}
 	if err == nil {
-		return invalidRequest(fmt.Sprintf("%.200q is an object: run rclone again, with no slash after it. For any keys below it, delete the object, or wait %v", key, headDoubt))
+		return invalidRequest(fmt.Sprintf("%.200q is an object, and no folder: run rclone again, with no slash after it", key))
 	} else if client.CodeOf(err) == client.NotFound || errors.Is(err, client.ErrExpired) {
 		return nil
 	}

@@ -41,20 +41,12 @@ type page struct {
 
 // list returns a whole page of the latest version, or an error. It has no object that has ended.
 // Only a listing that has tokens gets a page that is empty though keys remain: some clients that use markers take that for the end.
-func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32, hasTokens bool) (page, error) {
+func (f *front) list(request context.Context, bucket string, options client.ListOptions, limit int32, hasTokens bool) (p page, _ error) {
+	began := time.Now()
 	snapshot, err := f.latest(bucket)
 	if err != nil || limit == 0 {
 		return page{}, err
 	}
-	p, err := f.readPage(request, bucket, snapshot, options, limit, hasTokens)
-	if err == nil {
-		err = f.checkFolder(request, snapshot, options, p.count == 0 && !p.truncated)
-	}
-	return p, err
-}
-
-func (f *front) readPage(request context.Context, bucket string, snapshot *client.Snapshot, options client.ListOptions, limit int32, hasTokens bool) (p page, _ error) {
-	began := time.Now()
 	for o, err := range snapshot.ListRunning(f.life, options) {
 		if err == nil && o.HasEnded {
 			if time.Since(began) > maxPassing && (hasTokens || p.count > 0) {
@@ -82,6 +74,9 @@ func (f *front) readPage(request context.Context, bucket string, snapshot *clien
 			})
 		}
 		p.count, p.bytes, p.last = p.count+1, p.bytes+xmlBytes(o.Key), o.Key
+	}
+	if p.count == 0 {
+		return p, f.checkEmptyFolder(request, snapshot, options)
 	}
 	return p, nil
 }

@@ -87,7 +87,7 @@ func (f *front) UploadPartCopy(request context.Context, in *s3.UploadPartCopyInp
 	if err != nil {
 		return out, err
 	}
-	if bucket == u.bucket && source.Key == u.key && !u.changes(source) && !isRclone(&httpOf(request).Request.Header) { // rclone sets a date so, and deletes no key afterwards.
+	if bucket == u.bucket && source.Key == u.key && !u.changes(source) {
 		p.ofItself.Store(&stretch{from, source.Content.Size()})
 	}
 	out.ETag, out.LastModified = quoted(p.etag), time.Now().UTC()
@@ -184,7 +184,7 @@ func (f *front) settle(request context.Context, u *upload) error {
 
 // checkNoneLost refuses content with a part that the keepers know is lost. One that is only unavailable fails its proofs, and may be tried again.
 func (f *front) checkNoneLost(content client.Content) error {
-	if cid, found, _ := f.lostPiece(f.life, content); found {
+	if cid, found := f.lostPiece(f.life, content); found {
 		return s3err.APIError{Code: "InvalidPart", Description: fmt.Sprintf("the part %v cannot be read; upload it again", cid), HTTPStatusCode: http.StatusBadRequest}
 	}
 	return nil // If keepers do not answer, the write will say so.

@@ -37,10 +37,12 @@ func (f *front) describe(request context.Context, in *s3.GetObjectInput) (_ *s3.
 	if err != nil {
 		return nil, o.Content, 0, err
 	}
-	o, class := f.asShownTo(request, *in.Bucket, o)
+	if o = f.asShown(*in.Bucket, o); isWritersHead(request) && f.seemsLost(o.Content) {
+		o = unmatchable(o)
+	}
 	h := headersOf(o)
 	out := &s3.GetObjectOutput{
-		ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), AcceptRanges: new("bytes"), Metadata: h.user, StorageClass: class,
+		ETag: quoted(o.ETag()), LastModified: modified(o.Attributes), AcceptRanges: new("bytes"), Metadata: h.user,
 		ContentType: h.contentType, ContentEncoding: h.encoding, ContentDisposition: h.disposition,
 		ContentLanguage: h.language, CacheControl: h.cacheControl, ExpiresString: h.expires,
 	}
@@ -113,7 +115,7 @@ func (f *front) HeadObject(request context.Context, in *s3.HeadObjectInput) (*s3
 		return nil, err
 	}
 	out := &s3.HeadObjectOutput{
-		ETag: get.ETag, LastModified: get.LastModified, AcceptRanges: get.AcceptRanges, Metadata: get.Metadata, StorageClass: get.StorageClass,
+		ETag: get.ETag, LastModified: get.LastModified, AcceptRanges: get.AcceptRanges, Metadata: get.Metadata,
 		ContentType: get.ContentType, ContentEncoding: get.ContentEncoding, ContentDisposition: get.ContentDisposition,
 		ContentLanguage: get.ContentLanguage, CacheControl: get.CacheControl, ExpiresString: get.ExpiresString,
 		ContentLength: get.ContentLength, ContentRange: get.ContentRange, ChecksumType: get.ChecksumType, PartsCount: get.PartsCount,
