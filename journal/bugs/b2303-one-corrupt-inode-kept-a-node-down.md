@@ -15,6 +15,7 @@ A folder of etcd's that cannot be removed is renamed. A plain I/O error does not
 A model that wrote none of that reopened it, as `data`, `data/etcd` and the folders right in that still kept a keeper down (P76). They hold a member's vote, and with a `current-2`, a mended `current` could come back with an old one.
 So before a keeper starts, `data/etcd` is renamed if it has a corrupt entry, and its sound entries are moved back (`disk.Weed`). If `data` or `data/etcd` is corrupt itself, the keeper begins with an empty `data-anew-2`, and stays with it (`disk.Renew`).
 Either way it is a member with an empty disk, which catches up before it votes. The errors of a network mount that is away do not count as corruption.
+A model that tested this found that the search for the newest folder stopped at the first missing number. After two corruptions, with the older folders deleted as the runbook says, the keeper left `data-anew-3` for an empty `data`. It now takes the highest number.
 
 ## Cost
 A lone keeper that goes round its catalog must recover it from the hosts, as after any damage to it. `data-anew-2` lies beside `data`, even if that was a link to another disk.

@@ -1,4 +1,4 @@
-# B5121: `rclone move` with `--checksum` or `--size-only` into a bucket with no term can leave only a temporary copy
+# B5121: `rclone move` with `--checksum`, `--update` or some other flags into a bucket with no term can leave only a temporary copy
 
 Status: open. Effect: loss.
 
@@ -9,16 +9,25 @@ rclone found the same size and MD5, and tried to set the date by a copy, which w
 ## Cause
 The front showed a temporary object just like a permanent one, and rclone decides from that alone.
 
-## What is mended: a move with neither flag
+## What is mended: a move with no flag
 A front that has no term for a bucket shows a temporary object there with the ETag of an upload in parts, and without the metadata `mtime` and `md5chksum` (`asShown`). rclone then cannot match the file, and stores it again, for good.
 To store the bytes again at the copy would not do: rclone deletes its file even if that copy fails, and sends none if the dates match.
 
 It costs this: such an object has different ETags at fronts with and without the term, and rclone restores it without its date from the latter.
-A file that was restored so [still matched](b5590-a-restored-file-was-moved-back-and-lost.md), as did any under `--update`. Both are mended, but `--update` still deletes a file that is older than the object's own `mtime`, as at any provider.
+A file that was restored so [still matches](b5590-a-restored-file-was-moved-back-and-lost.md).
 
 ## What is left
-Under `--checksum` or `--size-only`, rclone compares only sizes if it has no MD5. It stores nothing, deletes the file and exits 0. Under `--refresh-times` it does the same, but may report an error.
-In a bucket with a term, those two flags also keep an object's old end. So does a plain move by 1.68 or later whose [copy onto the key](b5593-a-moved-file-kept-its-old-term.md) fails, as when the allowance is spent. It reports that, but deletes the file.
+With any of these flags, rclone stores nothing, deletes the file and exits 0. Models that tested the clients and S3 found the last three.
+
+| flag | why |
+|---|---|
+| `--checksum`, `--size-only` | With no MD5, it compares only sizes |
+| `--update` | With no `mtime` it goes by `Last-Modified`, so the object is newer than its file |
+| `--refresh-times` | It only tries to set the date |
+| `--use-server-modtime` | It goes by the listing's date, which a restored file has, and sends no HEAD: 20 of 20 files, with 1.60 and 1.73 |
+
+In a bucket with a term, a move can [keep an object's old end](b5593-a-moved-file-kept-its-old-term.md).
+A false `mtime` mended `--update` for most files, but [destroyed sound data](b5700-false-dates-made-rclone-destroy-sound-data.md), and was undone.
 
 ## A fix that was undone: a made-up MD5
 If a listing's ETag is no MD5, `--checksum` sends a HEAD and looks for the metadata `md5chksum`. So a signed HEAD was given a random one, and a GET none, since a download is checked against what its GET said. `move --checksum` then stored the file for good.
@@ -44,11 +53,12 @@ A second model checked this with rclone 1.60, 1.63 and 1.73. `move --size-only` 
 | Make the object permanent when it is listed | A read would spend quota, and undo the term that the writer chose |
 | Record the term with the bucket, or give readers a key of their own | Either should escape the argument, but is a new feature. Neither was tried |
 
-## Proposed as a limit
+## Proposed as a limit, for `--checksum` and `--size-only`
 In rclone's source (`equal` and `pairChecker`, 1.60 to 1.76), a move deletes a file whenever `equal` is true, and no error on the way stops that. Under `--size-only` it is true as soon as the listed size is the file's.
 Under `--checksum` it is false only for an MD5 that differs, or a HEAD that fails. The first is the made-up MD5, and the second [empties folders](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md#a-fix-that-was-undone-409-for-an-old-rclone).
 The one step in which a move and a restore differ is setting the date, and neither flag reaches it. The class GLACIER would mend `--refresh-times` there, but 1.73 gives a source's class to its copy at another provider.
 A restore sends the same requests, so every answer that makes the move safe is a wrong answer or a refusal to a reader of a sound object.
+For the flags that go by dates there is no such argument: we know only that a false date does harm.
 
 ## Tests
 `TestAnswersThatToolsActOn` in `s3/cmd/holdfast-s3`, which has an expected failure for what is left.

@@ -1,4 +1,4 @@
-# B5125: `rclone move` with `--checksum` or `--size-only` deletes the last copy of an object that the network has lost
+# B5125: `rclone move` with `--checksum`, `--update` or some other flags deletes the last copy of an object that the network has lost
 
 Status: open. Effect: loss.
 
@@ -8,14 +8,16 @@ A model that tested S3 damaged a permanent object until `stat` said `lost`, and 
 ## Cause
 The front described an object from its row alone.
 
-## What is mended: a move with neither flag
+## What is mended: a move with no flag
 For a signed HEAD the front asks the keepers about the object's stored files. If one is lost, it shows the object as in [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md), and rclone sends the file again.
 That costs each signed HEAD a report from the keepers for each piece, and up to 3 s. It first had no limit, and a model that tested it waited 49 s while a keeper was paused.
 
 ## What is left
 Under `--checksum` or `--size-only`, rclone goes by the listing alone. It stores nothing, deletes the file and exits 0.
-With `--user-agent`, rclone is also shown as it is an object that is [only in doubt](b5594-a-lost-object-passed-for-sound-while-keepers-restarted.md).
-What is mended also caused [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md). Since the fix of that, `--no-update-modtime` does the same in an rclone before 1.68, and `--use-server-modtime` and `--refresh-times` no longer do. `--update` does only if the file is older than the object's `mtime`, or before 1.68, if the object has none.
+`--update`, `--use-server-modtime` and `--refresh-times` also delete the file and store nothing, for [the same reasons](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#what-is-left), though the last two may exit 1.
+A false date mended those three in part, but not `--update` with `--use-server-modtime`, and [it was undone](b5700-false-dates-made-rclone-destroy-sound-data.md).
+An object that the keepers call unavailable, or whose lost piece is not found in time, is shown as it is: see [B5594](b5594-a-lost-object-passed-for-sound-while-keepers-restarted.md).
+What is mended also causes [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md).
 
 ## A fix that was undone: listings that ask the keepers
 A signed listing asked the keepers which rows might be lost, 512 stored files in a new call, `/v1/lost`, and gave those an ETag that is no MD5. rclone then sent a HEAD, which had [a made-up MD5](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#a-fix-that-was-undone-a-made-up-md5), and `move --checksum` stored the file again.
@@ -28,8 +30,8 @@ It could not have stopped `--size-only` either. The code is in [the patch](../un
 
 [B5121's options](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#what-else-could-be-done) for a listing hold here too. A page could be failed for rclone alone, and need not keep every signed client from it, but that is the refusal which was undone.
 
-## Proposed as a limit
-[B5121's argument](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#proposed-as-a-limit) holds here: under either flag, a move and a restore send the same requests, and act on one comparison.
+## Proposed as a limit, for `--checksum` and `--size-only`
+[B5121's argument](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md#proposed-as-a-limit-for---checksum-and---size-only) holds here: under either flag, a move and a restore send the same requests, and act on one comparison.
 If the object matches, the move deletes the last copy. If it does not, a restore in place destroys that copy, and a sync deletes it if the key is left out. A refusal keeps rclone from the sound objects on the page.
 
 ## Tests

@@ -1,6 +1,6 @@
-# B5360: rclone with `--inplace`, or an old one that has no MD5 to go by, can destroy the last good copy of a lost object when it copies from the bucket
+# B5360: rclone before 1.63, or with `--inplace`, can destroy the last good copy of a lost object when it copies from the bucket
 
-Status: partly fixed. Effect: loss.
+Status: open. Effect: loss.
 
 ## How it showed
 The model that worked on [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) tried the other direction. It spoiled one part of a file in three, and ran Debian 12's rclone 1.60 from the bucket to a folder that had the good file.
@@ -12,13 +12,13 @@ It takes an object that is partly readable, or large enough for several streams:
 A signed HEAD shows a lost object as different from its file, so that a move sends the file again. rclone then transfers it in either direction. Before 1.63 it writes over the local file, and removes that after an error.
 By reading, [a temporary object in a bucket with no term](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) is downloaded over its file in the same way, but stays readable until it ends.
 
-## Fix
+## A fix that was undone: a true MD5, a false date and the class GLACIER
 We had thought that no description is safe both ways. But if the MD5s match and the dates do not, rclone only sets the destination's date, and there the two directions differ. On a file that works, and nothing is downloaded.
-On an object of the class GLACIER rclone knows that it cannot, and sends the file again. So rclone's signed HEAD of a lost object has that class and [a date that no file has](b5590-a-restored-file-was-moved-back-and-lost.md), and before 1.68 the true MD5 (`shownToRclone`).
+On an object of the class GLACIER rclone knows that it cannot, and sends the file again. So rclone's signed HEAD of a lost object was given that class and a date that no file has, and before 1.68 the true MD5.
 
 On real processes, with every slot overwritten, and the cutoff for several streams lowered to stand for a large file. "Lost" means that no copy was left:
 
-| command | 1.60 before | 1.60 now | 1.73 before | 1.73 now |
+| command | 1.60 without it | 1.60 with it | 1.73 without it | 1.73 with it |
 |---|---|---|---|---|
 | `copy` from the bucket over the good file, uploaded whole or in parts | lost | kept | kept | kept |
 | the same, and then `move` | lost | stored | stored | stored |
@@ -27,12 +27,9 @@ On real processes, with every slot overwritten, and the cutoff for several strea
 | `move --no-update-modtime` | stored | **lost** | stored | stored |
 | `move --checksum` | lost | lost | lost | lost |
 
-## Cost
-The row in bold is new. That flag skips the step in which the directions differ, so it and a plain restore cannot both be safe. We chose for the command with no flag.
-An rclone from 1.68 on is not told the MD5, since it downloads in place only with a flag, and one flag's loss would be traded for another's. Older ones cannot be told apart, as Debian's gives no version.
-A restore that leaves the file alone exits 0, and sets its date up to a minute early.
-
-## What is left, proposed as a limit
+The row in bold was a new loss. That flag skips the step in which the directions differ, so it and a plain restore cannot both be safe.
+A model that tested S3 then showed that the restore wrote the false date to the good file, and that a later `move --update` by 1.60 left no copy: 3 of 3. Given to other objects, the date [destroyed sound data](b5700-false-dates-made-rclone-destroy-sound-data.md).
+The code is in [the patch](../unmerged/b5700-attempt.patch). For lost objects alone it would be a trade of one loss for another, and it cannot mend these:
 - `--inplace` from 1.68 on. Its requests are those of `move --no-update-modtime`, so one of the two loses.
 - An object of which no MD5 is known, such as one that aws-cli sent in parts, or one behind rclone's `crypt`. rclone then decides by the date alone, the same way in both directions.
 
@@ -50,4 +47,4 @@ The bug takes one file and says so, so the fix was worse. The code is in [the pa
 [B5361](b5361-rclone-takes-an-object-for-an-empty-folder.md)'s fix would stop the first of these, but not the refusal of sound objects.
 
 ## Tests
-`testCopyOfLostObject` in `s3/cmd/holdfast-s3` has an expected failure for `--inplace`. It checks the answers that lead rclone there, and does not run rclone.
+`testCopyOfLostObject` in `s3/cmd/holdfast-s3` has an expected failure. It checks the answers that lead rclone there, and does not run rclone.

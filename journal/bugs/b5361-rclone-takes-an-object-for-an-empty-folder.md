@@ -1,4 +1,4 @@
-# B5361: `rclone sync` from a key that is both an object and a folder can delete local files, if a proxy fails its HEAD
+# B5361: `rclone sync` from a key that is both an object and a folder can delete local files, if its HEAD fails
 
 Status: partly fixed. Effect: loss.
 
@@ -11,8 +11,7 @@ These runs had `--low-level-retries 2`, and so six HEADs. With its default retri
 rclone sends a HEAD to learn whether its source is a file, and takes any error for "it is a folder". The listing of `d/state.tar/` is then rightly empty, and it syncs that.
 
 ## Fix
-A client whose `User-Agent` begins with `rclone/` gets 400 for an empty listing of `KEY/` if `KEY` is a live object in the same version (`checkFolder`). The idea was the tester's. In the same runs rclone now exits 1, and `DIR` is untouched.
-If there are keys under `KEY/` too, rclone may mean that folder. So that listing is refused only for 15 minutes after the front has failed one of rclone's HEADs, or has started. With both keys, 1.60 emptied `DIR` through the earlier front, and through one that had just started it did not.
+A client whose `User-Agent` begins with `rclone/` gets 400 for an empty listing of `KEY/` if `KEY` is a live object in the same version (`checkEmptyFolder`). The idea was the tester's. In the same runs rclone now exits 1, and `DIR` is untouched.
 
 | option | why not |
 |---|---|
@@ -22,11 +21,19 @@ If there are keys under `KEY/` too, rclone may mean that folder. So that listing
 
 ## Cost
 rclone cannot list `KEY/`, or copy to it as its destination, while `KEY` is an object and nothing is under it. A sync of the folder above still works, also where a file has become a folder.
-If keys are under it, the same holds for those 15 minutes. Each folder that is checked costs a search for one key.
+Each empty folder that rclone lists costs a search for one key.
 
-## What is left, proposed as a limit
-The key is both an object and a folder, and its HEAD fails where this front cannot know: at a proxy, on the link or at another front. The front then gets one listing, the very request of `rclone sync front:b/KEY/ DIR`, which must work.
+## What is left
+If there are keys under `KEY/` too, the listing is that of a real folder, the very request of `rclone sync front:b/KEY/ DIR`. rclone then syncs that folder over `DIR`, which was seen with 1.60.
 rclone mended this in 1.72. With `--user-agent`, it is not recognised.
 
+## A fix that was undone: a refusal after any failed HEAD
+A folder that has keys was refused too, for 15 minutes after the front had started or had failed one of rclone's HEADs. A model that tested S3 showed that this stopped plain use, with no fault.
+Once a file had become a folder, `copy` and `sync` of the tree above it exited 1, with 1.60 and 1.73, so a sync could not delete the stale object either. A front that is started for each backup never left that window.
+The code is in [the patch](../unmerged/b5700-attempt.patch).
+
+The tester proposed to allow `KEY/` only if the front has just given rclone a page with that folder, or to note failed HEADs by key. Neither was built.
+The first refuses a walk whose requests go to several fronts, and the second misses a HEAD that failed at a proxy or while the front was down.
+
 ## Tests
-`testObjectIsNoEmptyFolder` in `s3/cmd/holdfast-s3`, and `TestAFrontDoubtsRclonesListingsOnceItHasFailedAHead` in `s3/internal/front`, which has an expected failure for what is left.
+`testObjectIsNoEmptyFolder` in `s3/cmd/holdfast-s3`, which has an expected failure for what is left.

@@ -1,6 +1,6 @@
-# B5593: `rclone move` of a file with unchanged bytes deleted it, and its object kept the old end
+# B5593: `rclone move` of an unchanged file deletes it, and its object keeps the old end
 
-Status: fixed.
+Status: partly fixed. Effect: loss.
 
 ## How it showed
 A model that tested the clients moved a file to a bucket with a term, wrote it again with the same bytes, and moved it again near the end of that term. rclone exited 0, and 14 s later no copy was left (P557, P671). It takes no flag and no fault.
@@ -9,9 +9,7 @@ A model that tested the clients moved a file to a bucket with a term, wrote it a
 If the MD5s match, rclone only sets the object's date, by a copy onto its own key. A copy ended with its source. If the dates match too, it sends nothing.
 
 ## Fix
-In a bucket with a term, a copy onto a temporary object's own key stores the bytes again, for a whole term.
-And once under half of the term is left, which is the least that any store is acknowledged with, rclone's signed HEAD has [a date that no file has](b5590-a-restored-file-was-moved-back-and-lost.md), so it sends that copy for an unchanged file too.
-An rclone before 1.68 is then also told the class GLACIER, and sends the file itself.
+In a bucket with a term, a copy onto a temporary object's own key stores the bytes again, for a whole term. That mends the move of a file that was written again, and so has a new date. A model that tested S3 could not break it.
 
 | option | why not |
 |---|---|
@@ -19,12 +17,18 @@ An rclone before 1.68 is then also told the class GLACIER, and sends the file it
 | Hide the MD5, so that rclone sends the file | `copy --checksum` would go by the size alone, and skip a file that has changed |
 | Never let a temporary object match | A sync that is resumed would store everything again, and spend the day's allowance |
 
-P564 was: "An S3 copy of a temporary object ends with its source, and gets 400 in a bucket with no term. A copy in parts stores the bytes again." Its last sentence is now: "A copy in parts, or onto its own key, stores the bytes again."
+P564 was: "An S3 copy of a temporary object ends with its source, and gets 400 in a bucket with no term. A copy in parts stores the bytes again." Its last sentence is now: "A copy in parts, or onto its own key in a bucket with a term, stores the bytes again."
 
 ## Cost
 Such a copy reads and stores the object, counts against the allowance, and may get its 200 before its result. An object that was stored in parts gets a new ETag.
-In the second half of a term, a restore by rclone gives files dates that are up to a minute early, and downloads again an object of which no MD5 is known.
-An unchanged file that is moved in the first half keeps the old end. From 1.68 on, rclone also deletes the file if that copy fails, as it does in [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md), which stays open for this too.
+
+## What is left
+The object keeps its old end, and rclone deletes the file, in these cases. Use a new prefix each day.
+- The file has the object's date too, or the move has `--checksum` or `--size-only`. rclone then sends no write.
+- The copy fails, as when the allowance is spent. rclone reports that, but deletes the file.
+
+## A fix that was undone
+Once under half of the term was left, rclone's signed HEAD had a false date, so that it sent the copy for an unchanged file too. That [destroyed sound data](b5700-false-dates-made-rclone-destroy-sound-data.md). The code is in [the patch](../unmerged/b5700-attempt.patch).
 
 ## Tests
-`TestAFileThatIsMovedAgainBeginsANewTerm` in `s3/cmd/holdfast-s3`.
+`TestAFileThatIsMovedAgainBeginsANewTerm` in `s3/cmd/holdfast-s3`, which has an expected failure for a file with the same date.

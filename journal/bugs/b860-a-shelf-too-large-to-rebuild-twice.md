@@ -24,11 +24,12 @@ A shelf that needs over a third of the deadline takes a step of its clock whenev
 Such a shelf is still late. But since files are stored in parts, no new one is that large. A group is full once its shelf would take a twentieth of the deadline,
 and a part adds 41 MiB at most. At the default deadline the two are safe on links from 0.7 Mbit/s. What is left is a file that 0f04413 stored whole, or a large `--shelf-size`.
 
-## What is left, proposed as a limit
+## What is left: a trade-off, and no limit
 Until it stops, the liar does all that an honest host does, and afterwards it can refuse its work to the next host. So the keeper must treat the two alike. To be safe from n−k liars, it must have
 n−k+1 hosts at work one rebuild's time before the deadline. For a shelf that takes over half of the seat's time, that is before an honest first host has finished.
 So either every such shelf is begun by seventeen hosts, which was [B814](b814-many-hosts-rebuilt-one-large-shelf.md), or a liar can make one late. The first costs the swarm up to seventeen times the bytes
 of every honest repair of such a shelf, which in a storm makes other seats late. The second costs a liar all the work, and delays one slot of a file that stays readable. We chose the second.
+A model that tested this argument pointed out that it shows a cost, and not that no fix is possible: rivals from the start do heal such a shelf in time. So the bug stays open.
 
 ## What was tried
 Rivals from the start were built twice, only for such a shelf and only outside a storm. With one rival, and with n−k, the shelf of the expected failure healed in time.

@@ -11,6 +11,7 @@ That at B1984 awaits a run on Windows.
 `surplus-slots-in-the-model.patch` is a plain diff, and only for [a comparison](../outages-in-the-model.md#standbys-or-surplus-slots).
 `forged-sums.patch` is a plain diff too, with [trials on real processes](../trying-to-forge-a-sum.md) that are too long for CI.
 `b5121-b5125-b5360-attempt.patch` is a plain diff, and did more harm than its bugs.
+So is `b5700-attempt.patch`, with the attempts at B5360, B5361, B5590, B5593 and B5594: see [B5700](../bugs/b5700-false-dates-made-rclone-destroy-sound-data.md).
 `stand-ins-in-the-forecast.patch` and `uneven-seats-in-the-model.patch` are plain diffs, for [the forecast's trials](../admitting-host-by-host.md).
 `counting-calls.patch` is a plain diff that counts a keeper's calls and handshakes, and can quarter its limits, for [runs on many machines](../keepers-in-a-storm.md).
 `storm-trials.patch` is a plain diff against f8d5595a, with the switches of [trials on the storm](../what-the-storm-had-lost.md#what-each-change-gained).
