@@ -17,5 +17,8 @@ rclone's signed HEAD got an `mtime` that was 3 to 60 s before the true one, or i
 But the object is sound, and rclone [deleted or overwrote it by that date](b5700-false-dates-made-rclone-destroy-sound-data.md). Every sync also downloaded it again, since a file that a restore would skip is one that a move would delete.
 The code is in [the patch](../unmerged/b5700-attempt.patch).
 
+## Not tried
+A GET could keep the true `mtime`, which a restore would give to the file, while the HEAD hides it. That needs no false date, but every sync would again download the object, and before 1.63 over the good file.
+
 ## Tests
 `testTemporaryAmongPermanent` in `s3/cmd/holdfast-s3` has an expected failure. It checks the answers that lead rclone there, and does not run rclone.
