@@ -803,11 +803,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5100](b5100-stores-took-the-reserve-in-an-outage.md) | stores took the room for repairs while only n hosts were heard | fixed |
 | [B5101](b5101-a-host-that-joined-stopped-all-stores.md) | one host that joined n half-full hosts stopped all their stores | fixed |
 | [B5120](b5120-a-move-onto-itself-deleted-the-object.md) | `aws s3 mv` onto the same folder deleted all of it | fixed |
-| [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) | `rclone move` with `--checksum` or `--size-only` into a bucket with no term can leave only a temporary copy | **open** |
+| [B5121](b5121-rclone-takes-a-temporary-object-for-a-permanent-one.md) | `rclone move` with `--checksum`, `--update` or some other flags into a bucket with no term can leave only a temporary copy | **open** |
 | [B5122](b5122-one-listing-took-a-front-past-its-memory.md) | one listing of large objects took a front past its memory | fixed |
 | [B5123](b5123-a-put-with-no-length-emptied-the-key.md) | a PUT with no length emptied the key | fixed |
 | [B5124](b5124-ended-files-raised-the-alert-for-unreadable-ones.md) | after a lost catalog, files that had ended raised the alert for unreadable ones | fixed |
-| [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move` with `--checksum` or `--size-only` deletes the last copy of an object that the network has lost | **open** |
+| [B5125](b5125-rclone-takes-a-lost-object-for-its-file.md) | `rclone move` with `--checksum`, `--update` or some other flags deletes the last copy of an object that the network has lost | **open** |
 | [B5126](b5126-an-ended-object-came-back-with-a-later-copy.md) | an ended object came back when its bytes were stored under another key | fixed |
 | [B5127](b5127-an-empty-object-never-ends.md) | an empty object in a bucket with a term never ends | fixed |
 | [B5128](b5128-an-earlier-copy-ended-a-live-object-after-a-restore.md) | after a restore, an earlier copy's end made a live object absent | fixed |
@@ -838,8 +838,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5320](b5320-unequal-hosts-outlasted-the-forecast.md) | among unequal hosts, keepers admitted more than would heal in time | fixed |
 | [B5340](b5340-a-storms-polls-load-the-hosts.md) | `drill storm` loads the hosts with its own polls, and counts their lag as heal time | fixed |
 | [B5341](b5341-queued-seats-go-to-slow-hosts.md) | a storm's queued seats go to slow hosts, and are later rebuilt many times over | fixed |
-| [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md) | rclone with `--inplace`, or an old one that has no MD5 to go by, can destroy the last good copy of a lost object when it copies from the bucket | **partly fixed** |
-| [B5361](b5361-rclone-takes-an-object-for-an-empty-folder.md) | `rclone sync` from a key that is both an object and a folder can delete local files, if a proxy fails its HEAD | **partly fixed** |
+| [B5360](b5360-an-old-rclone-restores-a-lost-object-over-its-last-copy.md) | rclone before 1.63, or with `--inplace`, can destroy the last good copy of a lost object when it copies from the bucket | **open** |
+| [B5361](b5361-rclone-takes-an-object-for-an-empty-folder.md) | `rclone sync` from a key that is both an object and a folder can delete local files, if its HEAD fails | **partly fixed** |
 | [B5380](b5380-a-restore-advised-deleting-a-last-copy.md) | `get --name` told the owner to delete the only copy of a file | fixed |
 | [B5381](b5381-a-restore-waited-for-a-keeper.md) | with no keeper, one file of the user's made `get --name NAME@N` take minutes, or fail | fixed |
 | [B5382](b5382-a-dry-run-refused-what-fits.md) | `put --dry-run` refused runs that fit easily | fixed |
@@ -867,14 +867,15 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5564](b5564-a-full-quota-kept-a-name-from-being-resumed.md) | after a lost catalog, an operator with a full quota could not resume its names | fixed |
 | [B5565](b5565-a-file-that-was-moved-aside-was-never-left-over.md) | a file that a restore had put at `PATH.~1~` was never left over | fixed |
 | [B5566](b5566-a-restore-printed-the-term-that-had-ended.md) | `get --json --list` printed the first term of a file that its list had under two | fixed |
-| [B5590](b5590-a-restored-file-was-moved-back-and-lost.md) | rclone deleted a file that it had restored from a temporary object, when it was to store that for good | fixed |
+| [B5590](b5590-a-restored-file-was-moved-back-and-lost.md) | `rclone move` deletes a file that it has restored from a temporary object, and does not store it for good | **open** |
 | [B5591](b5591-early-parts-filled-a-small-tmpdir.md) | parts that came early could fill a small `TMPDIR` | fixed |
 | [B5592](b5592-hosts-in-one-pool-were-counted-twice.md) | the free space of a Btrfs or ZFS pool was counted once for each host in it | fixed |
-| [B5593](b5593-a-moved-file-kept-its-old-term.md) | `rclone move` of a file with unchanged bytes deleted it, and its object kept the old end | fixed |
-| [B5594](b5594-a-lost-object-passed-for-sound-while-keepers-restarted.md) | while keepers restarted, a plain `rclone move` deleted the last copy of a lost object | fixed |
+| [B5593](b5593-a-moved-file-kept-its-old-term.md) | `rclone move` of an unchanged file deletes it, and its object keeps the old end | **partly fixed** |
+| [B5594](b5594-a-lost-object-passed-for-sound-while-keepers-restarted.md) | a plain `rclone move` deletes the last copy of a lost object while keepers call it unavailable, as after their restart | **open** |
 | [B5620](b5620-the-check-hid-a-loss-behind-its-setup.md) | the check said that its own setup had failed, when the product had lost files | fixed |
 | [B5621](b5621-a-timeout-during-a-read-was-exit-1.md) | a `put` whose time ran out while it read a file failed that as `failed`, and not as `busy` | fixed |
 | [B5650](b5650-an-expected-failure-did-not-show.md) | CI failed because the expected failure of B490 did not show in one run | fixed |
 | [B5651](b5651-forgotten-rebuilds-stopped-repair.md) | early rebuilds that a keeper forgot kept their hosts from all repair for a deadline | fixed |
 | [B5652](b5652-a-new-client-stalled-on-old-hosts.md) | a client of 0.2.0 could not make a relayed store through hosts of 9bc13c75 | fixed |
 | [B5653](b5653-three-tests-failed-now-and-then.md) | three tests failed now and then | fixed |
+| [B5700](b5700-false-dates-made-rclone-destroy-sound-data.md) | false dates made rclone delete or overwrite sound data | fixed |
