@@ -47,7 +47,8 @@ func (s *Service) problem(v *view.View) string {
 // othersHaveRoom reports whether the other keepers could bear this one's share. If all are
 // overloaded, each that gave up its work would only add to the load of the others.
 func (s *Service) othersHaveRoom(v *view.View) bool {
-	return len(v.Working) > 1 && v.AllCanWork() && !slices.ContainsFunc(v.Others(), func(p rpc.Peer) bool {
+	rests := func(k catalog.Keeper) bool { return k.Peer.ID != v.Self && k.Resting != "" } // Where all rest, all work.
+	return len(v.Working) > 1 && v.AllCanWork() && !slices.ContainsFunc(v.Keepers, rests) && !slices.ContainsFunc(v.Others(), func(p rpc.Peer) bool {
 		g, _ := s.members.LastGossip(p.ID)
 		return s.load.Behind(g.ProofLag)
 	})
@@ -69,6 +70,9 @@ func (s *Service) review(v *view.View) {
 		s.Log.Error("this keeper cannot do its work, and asks the others to", "why", why)
 	}
 	at := slices.IndexFunc(v.Keepers, func(keeper catalog.Keeper) bool { return keeper.Peer.ID == v.Self })
+	if at >= 0 && v.Keepers[at].Resting != "" && slices.Contains(v.Working, v.Self) {
+		s.Health.EndRestForLag()
+	}
 	switch {
 	case v.Session == 0 || at < 0 || v.Keepers[at].Resting == why:
 	case why != "":

@@ -52,5 +52,8 @@ func (f *Fitness) RestForLag(now time.Duration) {
 	f.restUntil = now + f.lagRest
 }
 
+// EndRest lets the keeper be fit again as soon as its balance allows.
+func (f *Fitness) EndRest() { f.restUntil = 0 }
+
 // Unfit reports whether the keeper should leave its work to others.
 func (f *Fitness) Unfit() bool { return f.unfit }

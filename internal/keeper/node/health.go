@@ -193,6 +193,15 @@ func (h *Health) Observe(now, maxGap time.Duration, problem string) {
 	}
 }
 
+// EndRestForLag lets a keeper that was far behind wake early. It is for when no other is fit: a slow keeper is better than a broken one.
+func (h *Health) EndRestForLag() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.why == FarBehind {
+		h.judge.EndRest()
+	}
+}
+
 // UnfitReason returns why the keeper is unfit, or nothing if it is fit.
 func (h *Health) UnfitReason() string {
 	h.mu.Lock()
