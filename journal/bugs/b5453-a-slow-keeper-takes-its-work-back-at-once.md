@@ -1,6 +1,6 @@
-# B5453: a keeper that is too slow for its proofs takes its work back within seconds
+# B5453: proofs are overdue whenever a keeper that is too slow for them takes its work back
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model gave one of three keepers a link for 22% of its proofs, with 1,600 shelves on each host and a deadline of 30 s. It gave up its work after about 90 s, and took it back within 8.
@@ -11,12 +11,18 @@ With no hosts it has no lag, so it seems fit. The turns that its hosts have miss
 
 ## Fix
 A keeper that gives up its work for being far behind rests for a deadline, and for twice as long each time that happens again, up to a day (`RestForLag` in `keeper/judge`). So the others catch up, and its hosts are not overdue when it tries again.
-If no other keeper is left, it works at once, as before.
+If no other keeper is left, it works at once, as before. It also wakes if no other is fit: see [B5720](b5720-a-resting-keeper-left-work-with-a-broken-one.md).
 
+## What is left
 The missed turns of new hosts still do not count as a keeper's own lag. If they did, the sound keeper that takes them over would seem far behind, and give up its work in turn.
+So a slow keeper does not see how overdue the hosts are that it takes on. And each of its tries leaves its share of the proofs overdue again, though ever more seldom. No test shows that P13 holds with such a keeper.
 
 ## Cost
 A keeper that was only behind for a while, or has been mended without a restart, is idle for that long.
 
 ## Tests
-`TestAKeeperThatWasFarBehindRestsForLongerEachTime` in `internal/keeper/node`. It replaces an expected failure that asked for the missed turns to count. The case was not run again on real processes.
+`TestAKeeperThatWasFarBehindRestsForLongerEachTime` in `internal/keeper/node`. It tests only the length of the rests.
+`TestAKeeperThatIsBehindSeesHowOverdueItsNewHostsAre` in `keeper/judge` is the expected failure. It was deleted with the fix, and brought back when a model that checked the tests noticed.
+
+## Known issue
+A keeper that is too slow for its proofs rests, and tries again ever more seldom. During each try its hosts' proofs are late. Give it a faster link or processor, or remove it.

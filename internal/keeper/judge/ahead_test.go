@@ -1,9 +1,11 @@
 package judge
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
 
@@ -89,4 +91,19 @@ func TestTheTurnsThatAKeeperMissesWhileBehindAreItsLag(t *testing.T) {
 	if most < grace {
 		t.Errorf("the keeper seemed only %v behind", most)
 	}
+}
+
+func TestAKeeperThatIsBehindSeesHowOverdueItsNewHostsAre(t *testing.T) {
+	s, held := newStory(), shelves(1600)
+	s.host.Resume(s.now().Real - period)
+	s.host.SetLink(Link{Storm: true, KeeperBehind: true})
+	var most time.Duration
+	for _, id := range s.host.Due(s.now(), held) {
+		most = max(most, s.now().Real-s.host.DueSince(id))
+	}
+	var blind error
+	if most < grace {
+		blind = fmt.Errorf("its shelves are a period overdue, and the keeper seems %v behind", most)
+	}
+	knownbug.Shows(t, "B5453", blind)
 }

@@ -17,6 +17,12 @@ import (
 
 // An ordinary probe waits two beats, and so misses a slow host.
 func TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone(t *testing.T) {
+	turnSlowInACut(t, 3*time.Minute)
+}
+
+func TestAHostThatTurnsSlowAsItsKeeperIsCutOffIsNotGone(t *testing.T) { turnSlowInACut(t, 0) }
+
+func turnSlowInACut(t *testing.T, after time.Duration) {
 	simtest.Run(t, func(t *testing.T) {
 		empty := rig.NewSwarmWith(t, settings.DefaultDeadline)
 		for i, h := range empty.Hosts {
@@ -25,7 +31,7 @@ func TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone(t *testing.T) {
 		empty.AwaitGoodHosts()
 		s := rig.StoreIn(empty)
 		slow, prompt := s.Holders[0], s.Holders[1]
-		var cut atomic.Bool
+		var cut, late atomic.Bool
 		front := s.PutFrontOn(slow) // It calls its host from the keeper's address, so it must play the cut itself.
 		front.OnPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error {
 			if cut.Load() {
@@ -34,7 +40,7 @@ func TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone(t *testing.T) {
 			return ctx.Err()
 		})
 		api.Echo.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, _ rpc.None) (rpc.None, error) {
-			if cut.Load() {
+			if late.Load() {
 				pause.For(ctx, 2*time.Minute)
 			}
 			return rpc.None{}, ctx.Err()
@@ -45,7 +51,9 @@ func TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone(t *testing.T) {
 		for _, h := range s.Holders[1:] {
 			s.CutLink(simtest.Loopback, h.Source)
 		}
-		time.Sleep(15 * time.Minute)
+		time.Sleep(after)
+		late.Store(true)
+		time.Sleep(15*time.Minute - after)
 		if s.Standing(prompt) == api.Gone {
 			t.Fatal("the cut alone has cost a host its seat")
 		} else if s.Standing(slow) == api.Gone {

@@ -87,12 +87,12 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 	}
 	simtest.RunNamed(t, "they vouch for each other", func(t *testing.T) {
 		s, honest, holders := start(t, true)
-		s.Must(holdersStay(s, honest, holders, 0))
+		s.WantSeatsKept(honest, holders)
 		s.AwaitStatus("the holes to be counted", func(r api.SwarmReport) bool { return r.SlotsLost == 2 })
 	})
 	simtest.RunNamed(t, "they do not", func(t *testing.T) {
 		s, honest, holders := start(t, false)
-		s.Must(holdersStay(s, honest, holders, s.Code.K))
+		s.Must(holdersStay(s, honest, holders))
 	})
 }
 
@@ -111,20 +111,30 @@ func robAfterALostCatalog(t *testing.T, freeHostsCollude bool) error {
 	}
 	s.LoseCatalog()
 	s.AwaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
-	return holdersStay(s, honest, holders, s.Code.K)
+	return holdersStay(s, honest, holders)
 }
 
-// holdersStay fails if a holder of a file, from some seat on, loses that seat within five deadlines. The file need not be whole
-// meanwhile: a host that withholds another file from hosts is suspect whenever it has failed a few test reads in a row.
-func holdersStay(s *rig.Swarm, f rig.File, holders []*rig.Node, from int) error {
+// holdersStay fails if a holder of a file, other than the first k, loses its seat within five deadlines, or the file stays short of a slot.
+// Only the slots of those k may stay suspect, as a host's are once it has withheld another file from a few test reads in a row.
+func holdersStay(s *rig.Swarm, f rig.File, holders []*rig.Node) error {
 	s.AwaitWhole(f)
 	for end := time.Now().Add(5 * time.Duration(s.Deadline)); time.Now().Before(end); time.Sleep(s.Deadline.Grace()) {
-		report, err := s.Client.Stat(s.Context(), f.Cid)
-		s.Must(err)
-		for i := from; i < len(holders); i++ {
-			if report.Slots[i].Host != holders[i].Self.ID() || report.Slots[i].State == "lost" {
-				return fmt.Errorf("the holder of seat %d has lost it", i)
+		var robbed error
+		s.Await("the file to have every slot", func() bool {
+			report, err := s.Client.Stat(s.Context(), f.Cid)
+			s.Must(err)
+			whole := len(report.Slots) == len(holders)
+			for i, slot := range report.Slots {
+				if i >= s.Code.K && (slot.Host != holders[i].Self.ID() || slot.State == "lost") {
+					robbed = fmt.Errorf("the holder of seat %d has lost it", i)
+				}
+				withholds := slot.Host == holders[i].Self.ID() && i < s.Code.K
+				whole = whole && (slot.State == "held" || withholds && slot.State == "suspect")
 			}
+			return whole || robbed != nil
+		})
+		if robbed != nil {
+			return robbed
 		}
 	}
 	return nil

@@ -23,6 +23,6 @@ func TestAFileThatIsListedAfterARestoreAndCannotBeRebuiltCostsNoSeat(t *testing.
 		restore()
 		s.Start(s.Keeper)
 		s.AwaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 3 })
-		s.Must(holdersStay(s, honest, holders, s.Code.K))
+		s.Must(holdersStay(s, honest, holders))
 	})
 }
