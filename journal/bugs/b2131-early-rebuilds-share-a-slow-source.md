@@ -1,6 +1,6 @@
-# B2131: rebuilds share a slow source, and are late, if no other host states its link
+# B2131: rebuilds are late if a file has only k sources, and their links are slow and unequal
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model that ran the test of [B1421](b1421-a-slow-last-source-stopped-repair.md) saw it fail in three runs of 171 (P4). With half of the hosts stopped a beat and a half after the others, it failed in three of three.
@@ -42,3 +42,22 @@ The timing of rebuilds is left alone. A source that passes for typical is a bott
 If all sources are slow, nothing changes. The table's runs on real processes were not repeated.
 
 `TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink` in `internal/keeper/tests/repair` was the expected failure. `TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow` fails with the attempt, and passes now.
+
+## What is left
+A model that tested the second fix ran the table's cases on real processes, once each. One survivor at 500kbit took 66 s, or 90 s with the keeper restarted, and both at 503kbit took 91 s.
+It then gave the quicker survivor a modest link too. With the slower at 500kbit and a deadline of 90 s, the file was whole after:
+
+| the quicker survivor | seconds |
+|---|---|
+| 2.2mbit, at a525e4b3 | 80, 209, 233 |
+| 2.2mbit | 89, 95, 99, 179, and once 2 of 6 slots after 237 |
+| 2.2mbit, with [an attempt](../unmerged/b2131-attempt.patch) | 61, 83, 107 |
+| 5mbit | 47 |
+
+By reading, the median of two holders is the quicker one, so the slow source does not pass for typical, and the second fix does not apply. The turn is timed for the quicker link, and three rebuilds share the slow one.
+The attempt uses the short turn there too. It was not kept: a test of this case failed in five runs of five with it.
+
+Expected failure: `TestRebuildsTakeTurnsAtTheSlowerOfTwoSlowSources`.
+
+## Known issue
+If a file is down to k holders, and they have slow and unequal uplinks, its repair can take several deadlines. Raise `--up` on the slowest, or bring back another holder.

@@ -1,6 +1,6 @@
-# B5013: a crowd of readers on slow links can have honest hosts replaced and suspended
+# B5013: a crowd of readers that shares a slow path can have honest hosts replaced
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 A model that tested the limits found it on real processes, with uplinks of 4 Mbit/s and a deadline of 15 minutes. With 600 readers of one new file, 53 of 168 slots had moved after ten minutes, and 9 of 36 running hosts were suspended or gone (P8, P670).
@@ -24,3 +24,16 @@ A host that knows no limit of its upload, given or found, never says that it is 
 ## Tests
 In `internal/keeper/tests/reads`, `TestACrowdOfReadersCostsNoHonestHostItsSeat` was the expected failure. `TestHostsThatPleadAQueueAndStarveTheirReadersLoseTheirSeats` has n−k liars.
 On real processes, with 280 readers at 2 of 6, no shelf was called lost and no slot moved, in one run of five and a half minutes. The default code with 600 readers was not run again.
+
+## What is left
+A model that tested the fix made the slow link the readers'. On real processes, hosts had `--up 100mbit`, and 280 readers shared one path of 24 Mbit/s. In two runs, 6 and 4 shelves of honest hosts were called lost and moved. With 40 readers none was.
+`readersWait` in `internal/host` wants an upload that is over 80% full. Slow readers take every turn and leave the link idle, so the test read waits behind them with no excuse.
+
+No fix was tried. A host could also say that readers wait when many callers hold all of its turns, and turns keep ending. One idle caller holds at most four fifths of them.
+
+By reading, the excuse is also cheaper than the cost above says. With n−k liars in one group it takes only one honest host that is full or away, and `servesCrowd` then excuses those liars in all of their groups.
+
+Expected failure: `TestACrowdOnASlowPathCostsNoHonestHostItsSeat`.
+
+## Known issue
+Hundreds of readers of one file behind one slow path, as at a campus, can have its hosts' shelves moved to others. Run fewer reads at once from such a place.

@@ -1,6 +1,6 @@
-# B5204: while the only voting keeper restarts several times a minute, a dead host is not given up, so its slots are repaired late
+# B5204: nothing is repaired while the only voting keeper restarts several times a minute
 
-Status: fixed.
+Status: partly fixed. Effect: repair.
 
 ## How it showed
 Seed 325 of the simulator broke `repaired` (P4), once other changes had shifted its schedule. Of two keepers, the one with etcd restarted 84 times in 33 minutes, and the plain one lost its session 74 times.
@@ -29,6 +29,22 @@ If no turn was long enough for a probe, no silence was ever confirmed. With the 
 Now a host that refuses a keeper which has never heard from it is probed at once, by other hosts, and its silence is saved at once. In three runs it was gone after five and a half minutes.
 A host that has lost its power refuses nothing. That case is [B2261](b2261-brief-keepers-saw-a-third-of-a-silence.md).
 
+## What is left
+The dead host is given up, but its slots are not rebuilt. A model that tested the fix showed that on real processes, with one keeper that was killed and started in turn:
+
+| deadline | the keeper is up for | the host is gone after | rebuilt |
+|---|---|---|---|
+| 240 s | 3.2 s, in two runs | 53 s | not in 245 s, and 7 s after the restarts ended |
+| 240 s | 8 s | 57 s | not in 251 s, and 1 s after |
+| 600 s | 8 s | 130 s | not in 276 s, and 15 s after |
+| 240 s | 13 s | 49 s | after 66 s |
+
+By reading, `takeover` in `keeper/repair` holds all groups back for four beats after each new session, which is 20 s by default. A keeper that lives for less never plans a move.
+No fix was tried. That wait only avoids ordering a shelf twice, so it could end once the hosts that answer have been heard, or be skipped for a loss that is over half a deadline old.
+
 ## Tests
 `TestBriefKeepersGiveUpOnAHostThatRefusesThemAll` in `internal/keeper/judge` fails without the first fix. Seed 325 is among CI's.
-`TestADeadHostIsGivenUpWhileTheOnlyMemberKeepsRestarting` in `internal/keeper/tests/members` was the expected failure for the second.
+`TestADeadHostIsGivenUpWhileTheOnlyMemberKeepsRestarting` in `internal/keeper/tests/members` checks the second, and is the expected failure for what is left.
+
+## Known issue
+A keeper orders no repair in the first 20 s of a session. `status` warns of keepers that keep restarting. Repair begins once one stays up.

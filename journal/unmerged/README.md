@@ -16,3 +16,4 @@ That at B1984 awaits a run on Windows.
 `storm-trials.patch` is a plain diff against f8d5595a, with the switches of [trials on the storm](../what-the-storm-had-lost.md#what-each-change-gained).
 `levelling-trials.patch` is a plain diff, with the switches for [the options of levelling](../levelling-the-seats.md#options).
 That at B5155 is a plain diff, and refused runs that fit: see B5382.
+That at B2131 is a plain diff, and shortens the repair without bringing it within the deadline.

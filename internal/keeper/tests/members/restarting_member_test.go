@@ -1,10 +1,13 @@
 package members_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/tests/rig"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -26,5 +29,10 @@ func TestADeadHostIsGivenUpWhileTheOnlyMemberKeepsRestarting(t *testing.T) {
 		if s.Standing(s.Holders[0]) != api.Gone {
 			t.Error("the host is not gone after a deadline")
 		}
+		var late error
+		if !slices.ContainsFunc(s.Spare, func(h *rig.Node) bool { return len(s.ShelvesOn(h)) > 0 }) {
+			late = errors.New("no host has begun to rebuild its shelf after a deadline")
+		}
+		knownbug.Shows(t, "B5204", late)
 	})
 }

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -60,6 +61,26 @@ func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing
 		if !isRebuilt(s, f, holders) {
 			t.Error("the file is not whole after a deadline")
 		}
+	})
+}
+
+// The quicker survivor sets the typical link, so a turn at the slower one is timed for that, and rebuilds share it.
+func TestRebuildsTakeTurnsAtTheSlowerOfTwoSlowSources(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const slot, deadline = 3 << 19, 90 * time.Second
+		s := rig.StartSwarmOf(t, 6, 12, settings.Deadline(deadline), false)
+		f := s.Put(2 * slot)
+		holders := s.AwaitWhole(f)
+		limitLink(s, holders[0], 3*slot/int64(deadline.Seconds()))
+		limitLink(s, holders[1], 13*slot/int64(deadline.Seconds()))
+		time.Sleep(2 * s.Deadline.Grace())
+		rig.Stop(holders[2:]...)
+		time.Sleep(deadline)
+		var late error
+		if !isRebuilt(s, f, holders) {
+			late = errors.New("the file is not whole after a deadline")
+		}
+		knownbug.Shows(t, "B2131", late)
 	})
 }
 
