@@ -1,6 +1,6 @@
 # B1985: where only n hosts have room, stores are taken though a loss could not be repaired
 
-Status: partly fixed. Effect: repair.
+Status: limit.
 
 ## How it showed
 A model that tested the core found it on real processes (P4, P54). At 2 of 6, six hosts had 1 GB and six had 10 MB. After 70 files a large host died, and two deadlines later 28 files still lacked a slot. `status` had not warned.
@@ -30,7 +30,9 @@ With over n invited hosts, `Admit` refused a store once the hosts outside the n 
 And one small invited host that joined n large ones then stopped all their stores, in three runs of three, and switching it off would start them again. That is [B1440](b1440-one-full-host-stopped-all-stores.md) over again, so it was not kept.
 `TestASmallHostThatJoinsNLargeOnesStopsNoStore` guards against it.
 
-## Why the rest may be a limit
+## Why the rest is a limit
 A network of just n hosts must take stores (P28), though it could replace none of them. Hosts that are full or tiny add nothing to that network, and take nothing from it.
 So a rule that refuses stores for want of an (n+1)th large host either breaks P28, or lets a useless host stop stores by joining and start them by leaving (B1440).
 Nor could it be complete: the n hosts may take their files first, and the small ones join afterwards. All that is left to do is to warn, and `status` does.
+
+A model that tried to break this argument, by reading, found that it holds.

@@ -1,6 +1,6 @@
 # B2051: a host is replaced after two short outages, if its keeper restarted in between
 
-Status: partly fixed. Effect: repair.
+Status: limit.
 
 ## How it showed
 A model that checked the fix of [B1311](b1311-restarts-and-a-scan-add-up.md) read it among that fix's costs, and showed it on fake time (P33). A host was down for four minutes, up for 37 s while the keeper was down, and down for four more.
@@ -16,10 +16,12 @@ A return within the second break of one silence is still missed. So is one withi
 From the second break on, a keeper whose clock is up to 75 s ahead of the last one's also shortens the grace by that much.
 A dead host looks the same to those keepers, and a late repair is worse than a needless one. Only other hosts could witness the return. To give the seats back afterwards would take them from another honest host.
 
-## Why the rest may be a limit
+## Why the rest is a limit
 No keeper runs during a break, and hosts call each other only on a keeper's order. So nobody sees a return that lies wholly within a break, and keepers know just the same of that host as of one that stayed dead.
 If they join the silences across breaks, the first host loses its seat (P33). If they begin again at each break, keepers that restart every few minutes never repair the second (P4). They join them from the second break on, as the smaller harm.
 To tell the two apart, hosts would have to watch each other while no keeper runs, which is a new feature.
+
+A model that tried to break this argument, by reading, found that it holds.
 
 ## Cost
 One restart of a dead host's keeper can again delay its repair by up to a grace.

@@ -23,3 +23,6 @@ It also showed the cost: with two restarts, and a clock that gained 55 s at the 
 A keeper that lives for under half a minute gets neither an answer nor a refusal from a host with no power, nor from one that answers after 30 s. Its probers report to it, and so cannot wait for longer than it lives.
 To count such waits would replace every slow host under such keepers (P8), and not to count them leaves the dead one (P4). Only a prober that kept its finding for the next keeper could tell, and that is a new feature.
 One keeper that stays for a minute ends it, and `status` warns of keepers that keep restarting.
+
+A model that tried to break this argument, by reading, found it overstated. A slow host's kernel completes the TCP handshake, and a host with no power does not. So a keeper could count a dial that had no answer in its whole life, if probers miss the host too.
+Only hosts whose round trip is longer than such a life would stay in doubt. That has not been built, and the bug stays open.

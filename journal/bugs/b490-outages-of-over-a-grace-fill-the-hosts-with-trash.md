@@ -21,10 +21,13 @@ What is left is outages that are much worse than those. Seven full hosts heal a 
 The expected failure had six outages, and has twelve so that it shows in every run. Six are not mended: a model that tested the fix saw them break the promise in four runs of six.
 With only n+1 hosts one outage is enough: the host that is back must then take a shelf of every group, beside its trash. At 2 of 6, 7 of 37 slots stayed lost.
 
-## Why it is a limit
+## Why the rest may be a limit
 No complete fix is possible while P31 holds. A keeper cannot tell a host that will come back from one that will not, so after an outage of over a deadline P4 has made a second copy of each shelf.
 Whichever copy then goes keeps its room for a day (P31), and that day is what saves files from a stolen key, which can order both drops and rebuilds (P71). So every such outage of another host takes room for a day,
 and enough of them fill any swarm. Giving the seat back to the old holder only puts the other copy in the trash.
+
+A model that tried to break this argument, by reading, found that it holds only while P31 covers every dropped shelf. P71 needs less: a copy that is under a day old, and whose seat goes back to the holder that an honest keeper's order named, could go at once. That would reword P31.
+Nor does the argument cover one outage among n+1 hosts. So the bug stays open.
 
 Two partial fixes were built, and neither was kept. Each ran on a full swarm of 7 hosts, six times for each kind of outage. The table counts the runs that healed a last loss within a deadline.
 
@@ -42,7 +45,7 @@ Where disks are the limit a network holds 35% less.
 
 ## Tests
 `TestAFullSwarmHasRoomForOutagesAndThenALoss` and `TestOutagesStopStoresWithAWarningWhileALossCanStillBeRepaired` in `internal/keeper/tests/repair`, `TestStoresLeaveRoomForRepairs` in `view`, and `TestTheWarningOfTrashComesBeforeStoresStop` in `report`.
-`TestOutagesOfOverAGraceLeaveRoomForRepairs` is the expected failure that shows the limit.
+`TestOutagesOfOverAGraceLeaveRoomForRepairs` is the expected failure for what is left.
 
 ## Known issue
 A host that is away for over a grace (five minutes by default) is replaced, and when it comes back its old shelves keep their room in the trash for a day. Hosts keep room for the usual outages of homes. If most of a full network is away in turn within a day, that can still take all of it.

@@ -44,6 +44,8 @@ So it must either take one keeper's word for a deletion that cannot be undone, o
 
 The only way out is evidence that the host checks itself: a second handover, from the trash, to an invited holder. That needs new calls, and would not help in an open network, where the thief's hosts can pass it.
 
+A model that tried to break this argument, by reading, found that it holds for anything automatic. But "the only way out" leaves out the admin, who can remove the dead keeper. Nobody has checked that this frees the trash, so the bug stays open.
+
 ## Cost
 Where disks are the limit a network holds 35% less. The design entry has the rest.
 

@@ -1,6 +1,6 @@
 # B731: after a lost catalog, k hostile hosts can give an honest host's seat to an accomplice
 
-Status: partly fixed. Effect: requests.
+Status: limit.
 
 ## How it showed
 Found by a model that read the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
@@ -20,15 +20,17 @@ and `TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt` failed. S
 ## Fix
 `seats.Swap` gave a seat with holes to a shelf that had the very same holes. Now another host takes it only with fewer, unless the seat must move anyway. So a file that is withheld from everybody moves no seat.
 
-## What is left, and why it may be a limit
+## What is left, and why it is a limit
 The k hosts can serve the file to hosts of their own, and to the keepers. Once one of those is drawn, it has a better shelf, and takes the seat.
 The keepers then see a file that k shelves prove, that they can read, that another host has rebuilt, and that the holder says it cannot get. They see just the same if the file was acknowledged, its sources are honest, and the holder lies.
 P4 wants that seat moved. Probers cannot decide, since the k hosts refuse only the holder. To tell the two apart takes a receipt on the shelves, or a keeper that carries the slot to the holder itself. Both are new features.
 
+A model that tried to break this argument, by reading, found that it holds. The holder could copy the slot from the accomplice, but that can refuse it too.
+
 ## Tests
 In `internal/keeper/tests/recovery`, `TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` was the expected failure. `TestHostsCannotGiveASeatToAnAccompliceWithAFileThatTheyAddAfterALostCatalog` is expected to fail.
 
-## Known issue
+## What users see
 After a lost or restored catalog, k hostile hosts of one group can have a file of their own listed, and serve it only to their accomplices. The group's honest hosts cannot fill those holes, and lose their seats when an accomplice is drawn.
 A file stays readable while at most n−k of its hosts are hostile.
 
