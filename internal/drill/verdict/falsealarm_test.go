@@ -48,6 +48,14 @@ func TestTwoLossesOfASlotAreNotTakenForOne(t *testing.T) {
 	lostTwice().wantBlame(t, "repaired")
 	lostTwice().swap("d", 45).wantBlame(t, "repaired") // It was dead by then.
 	lostTwice().swap("x", 29).wantBlame(t, "repaired") // That host never had the slot.
+	seatedLate := newStory()
+	seatedLate.fault("a", 20, forGood, down)
+	seatedLate.seats(26, "a", "b", "c")
+	seatedLate.gain("d", 0, 28)
+	seatedLate.fault("d", 58, forGood, down)
+	seatedLate.seats(60, "d", "b", "c")
+	seatedLate.gain("e", 0, 62)
+	seatedLate.swap("d", 57).wantBlame(t, "repaired")
 	late := lostTwice().swap("d", 29)
 	late.seats(71, "d", "b", "c")
 	late.wantBlame(t, "repaired")

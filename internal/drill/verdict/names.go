@@ -91,10 +91,11 @@ func (h *history) checkAgainstWrites(f *Finding, r record.NameRead) {
 }
 
 // undone reports whether, by t, the whole swarm had gone back to before the end of a write: every keeper, and every host that has run since
-// the copies were made. The disks must bear that out, by having no slot left that came in between. It is the limit that B55 states.
+// the copies were made. A write that was acknowledged after their return is owed.
+// The disks must bear that out, by having no slot left that came in between. It is the limit that B55 states.
 func (h *history) undone(w record.NameWrite, t record.Time) bool {
 	return slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
-		if f.BackTo == 0 || w.To < f.BackTo || w.From > f.From || f.From > t {
+		if f.BackTo == 0 || w.To < f.BackTo || w.From > f.From || w.To > f.To || f.From > t {
 			return false
 		}
 		lost := record.Span{From: f.BackTo, To: f.From}

@@ -193,7 +193,7 @@ func (h *history) wantSeated(f *Finding) {
 					lost.From, served = record.Forever, s
 					continue
 				}
-				if h.healedDuring(p, i, record.Span{From: lost.To, To: s.From}) {
+				if h.healedDuring(p, i, record.Span{From: lost.To, To: s.From}, lost.From, stopped) {
 					lost.From = record.Forever
 				}
 				if sweep, ok := arriving(p.holdings[i], s.Hosts[i], s.Span); !ok {
@@ -216,10 +216,12 @@ func (h *history) wantSeated(f *Finding) {
 	}
 }
 
-// healedDuring reports whether a keeper gave a seat to a host that served it, at a time in s that no report need show.
-func (h *history) healedDuring(p *placing, index int, s record.Span) bool {
+// healedDuring reports whether a keeper gave a seat to a host that served it, at a time in s that no report need show,
+// and within the deadline of its loss.
+func (h *history) healedDuring(p *placing, index int, s record.Span, lost record.Time, stopped record.Spans) bool {
 	return slices.ContainsFunc(h.swaps[seat{p.group, index}], func(swap record.Swap) bool {
-		return s.From <= swap.At && swap.At <= s.To && h.serves(p, index, swap.Host, record.Span{From: swap.At, To: swap.At})
+		return s.From <= swap.At && swap.At <= s.To && h.serves(p, index, swap.Host, record.Span{From: swap.At, To: swap.At}) &&
+			record.Span{From: min(lost, swap.At), To: swap.At}.Minus(stopped).Length() <= h.run.Deadline
 	})
 }
 

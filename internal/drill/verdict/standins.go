@@ -50,13 +50,14 @@ func (h *history) gaveWay(index int, old *holding, newer []*holding) bool {
 	return !s.maySit(old.host, index) && slices.ContainsFunc(newer, func(c *holding) bool { return s.maySit(c.host, index) })
 }
 
-// liarsSeatedDuring returns those of a seat's holdings to which a keeper gave it during s, and whose hosts lied then.
+// liarsSeatedDuring returns those of a seat's holdings to which a keeper gave it during s, and whose hosts ran and lied then.
 // An honest host would have kept the seat until a report.
 func (h *history) liarsSeatedDuring(holdings []*holding, s record.Span) []*holding {
 	return slices.DeleteFunc(slices.Clone(holdings), func(c *holding) bool {
 		return !slices.ContainsFunc(h.swaps[seat{c.group, c.slot.Index}], func(swap record.Swap) bool {
 			when := record.Span{From: swap.At, To: swap.At}
-			return swap.Host == c.host && s.Touches(when) && c.perhaps().Touches(when) && h.under(c.host, record.Dishonest).Touches(record.Span{From: swap.At, To: s.To})
+			return swap.Host == c.host && s.Touches(when) && c.perhaps().Touches(when) && h.under(c.host, record.Dishonest).Touches(record.Span{From: swap.At, To: s.To}) &&
+				s.Minus(h.under(c.host, record.Down)).Length() > 0
 		})
 	})
 }

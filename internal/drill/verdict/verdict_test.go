@@ -743,7 +743,7 @@ var cases = []struct {
 	{"but only if a keeper says that it had the seat", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest) }},
 	{"and has had it since the guest", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest).swap("e", 26.5) }},
 	{"but an honest host would have kept it", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33).swap("e", 32) }},
-	{"a liar that is down cannot have had it", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest, down) }},
+	{"a liar that is down cannot have had it", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 33, dishonest, down).swap("e", 32) }},
 	{"nor one that is a guest", "not-robbed", func(s *story) { s.outrunUnseen("111-- -11", 33, dishonest).swap("e", 32) }},
 	{"nor any, if the next shelf was made while the guest had the seat", "not-robbed", func(s *story) { s.outrunUnseen("111-1 -11", 29, dishonest) }},
 	{"nor a guest to another guest", "not-robbed", func(s *story) { s.invited("111-- 111").stoodIn() }},
