@@ -19,6 +19,9 @@ const (
 	// oneTry names a variable that leaves a test a single run, to find out how often its bug shows.
 	oneTry = "HOLDFAST_ONE_TRY"
 
+	// again is its value in a run that [Shows] has started. That only logs a kept promise, so any failure is another.
+	again = "again"
+
 	showed  = "expected failure, "
 	wasGone = " no longer shows"
 )
@@ -41,14 +44,19 @@ func Shows(t testing.TB, bug string, broken error) {
 		t.Logf("%s%s: %v", showed, bug, broken)
 		return
 	}
+	if os.Getenv(oneTry) == again {
+		t.Log(bug + wasGone)
+		return
+	}
 	for try := 2; try <= tries && os.Getenv(oneTry) == ""; try++ {
 		out, err := runAgain(t.Name())
-		if err == nil && bytes.Contains(out, []byte(showed+bug+":")) {
-			t.Logf("%s showed only in run %d", bug, try)
+		kept := bytes.Contains(out, []byte(bug+wasGone))
+		if err != nil || !kept && !bytes.Contains(out, []byte(showed+bug+":")) {
+			t.Errorf("run %d of the test for %s: %v\n%s", try, bug, err, out)
 			return
 		}
-		if !bytes.Contains(out, []byte(bug+wasGone)) {
-			t.Errorf("run %d of the test for %s: %v\n%s", try, bug, err, out)
+		if !kept {
+			t.Logf("%s showed only in run %d", bug, try)
 			return
 		}
 	}
@@ -62,6 +70,6 @@ func runAgain(test string) ([]byte, error) {
 	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(test), "/", "$/^") + "$"
 	cmd := exec.Command(program, "-test.v", "-test.timeout=10m", "-test.run="+pattern)
-	cmd.Dir, cmd.Env = folder, append(slices.Clip(environment), oneTry+"=1")
+	cmd.Dir, cmd.Env = folder, append(slices.Clip(environment), oneTry+"="+again)
 	return cmd.CombinedOutput()
 }

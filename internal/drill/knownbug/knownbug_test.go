@@ -12,7 +12,7 @@ import (
 
 const scriptFile = "HOLDFAST_TEST_SCRIPT"
 
-// followScript acts on the first letter in a file, and removes it: the promise is broken or kept, or the setup fails.
+// followScript acts on the first letter in a file, and removes it: the promise is broken or kept, the setup fails, or only another promise is broken.
 func followScript(t *testing.T, path string) {
 	script, err := os.ReadFile(path)
 	if err == nil {
@@ -24,7 +24,9 @@ func followScript(t *testing.T, path string) {
 	if script[0] == 'b' {
 		err = errors.New("the file is lost")
 	}
-	Shows(t, "an example", err)
+	if Shows(t, "an example", err); script[0] == 'o' {
+		t.Error("another promise is broken")
+	}
 }
 
 func TestAnExpectedFailureFailsOnceItsBugIsGone(t *testing.T) {
@@ -37,6 +39,7 @@ func TestAnExpectedFailureFailsOnceItsBugIsGone(t *testing.T) {
 		{script: "kkkbk", left: "k"},
 		{script: "kkkkb", left: "b", failure: "no longer shows"},
 		{script: "kb", oneTry: "1", left: "b", failure: "no longer shows"},
+		{script: "kob", left: "b", failure: "another promise is broken"},
 		{script: "kfb", left: "b", failure: "the setup failed"},
 	} {
 		path := filepath.Join(t.TempDir(), "script")
