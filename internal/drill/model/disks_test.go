@@ -50,6 +50,9 @@ func TestChurnHealsAsSoonUnderEightKeepersAsUnderOne(t *testing.T) {
 			p.Seed, p.Hosts, p.Groups, p.ShelfSize, p.Cheats, p.Disks.Hard = seed+1, 100, 1434, 562e6, 0, true
 			p.Days, p.FirstStorm, p.Keepers = 4, -1, keepers
 			r, _ := run(t, p)
+			if r.Calm.Late > 0 {
+				t.Errorf("seed %d, with %d keepers: %d shelves were late", p.Seed, keepers, r.Calm.Late)
+			}
 			longest, refused = longest+r.Calm.Longest, refused+r.Refused
 		}
 		return longest, refused

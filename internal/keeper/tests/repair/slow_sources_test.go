@@ -24,13 +24,13 @@ func limitLink(s *rig.Swarm, h *rig.Node, rate int64) {
 }
 
 // isRebuilt reports whether a file that lost all but the first two of its holders has every slot again.
-// A survivor whose link needs over a grace for a test read fails each, so its slot may be suspect though it has been proved (B5653).
-func isRebuilt(s *rig.Swarm, f rig.File, holders []*rig.Node) bool {
+// A slow survivor's link needs over a grace for a test read, so its slot may be suspect though it has been proved (B5653).
+func isRebuilt(s *rig.Swarm, f rig.File, holders []*rig.Node, slow ...*rig.Node) bool {
 	report, err := s.Client.Stat(s.Context(), f.Cid)
 	s.Must(err)
 	for i, slot := range report.Slots {
 		lost := slices.ContainsFunc(holders[2:], func(h *rig.Node) bool { return h.Self.ID() == slot.Host })
-		disputed := i < 2 && slot.Host == holders[i].Self.ID() && slot.State == "suspect" && s.AnyStatus().HostsDisputed > 0
+		disputed := slices.Contains(slow, holders[i]) && slot.Host == holders[i].Self.ID() && slot.State == "suspect" && s.AnyStatus().HostsDisputed > 0
 		if lost || slot.State != "held" && !(disputed && time.Since(slot.LastProof) < time.Duration(s.Deadline)) {
 			s.Logf("slot %d is %s on %.8s, and was proved at %v", i, slot.State, slot.Host, slot.LastProof)
 			return false
@@ -58,7 +58,7 @@ func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing
 		time.Sleep(2 * s.Deadline.Grace())
 		rig.Stop(holders[2:]...)
 		time.Sleep(deadline)
-		if !isRebuilt(s, f, holders) {
+		if !isRebuilt(s, f, holders, holders[0]) {
 			t.Error("the file is not whole after a deadline")
 		}
 	})
@@ -119,7 +119,7 @@ func loseAllButASlowSource(t *testing.T, later time.Duration) {
 		time.Sleep(later)
 		rig.Stop(holders[7:]...)
 		time.Sleep(deadline - later)
-		if !isRebuilt(s, f, holders) {
+		if !isRebuilt(s, f, holders, holders[0]) {
 			t.Error("the file is not whole after a deadline")
 		}
 	})
