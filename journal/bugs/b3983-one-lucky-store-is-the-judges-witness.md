@@ -16,3 +16,6 @@ So the judge would miss a forgery that blocks a file only while most other store
 
 ## Tests
 `TestAStoreIntoAnOpenGroupShowsNoRoomForAnother` in `internal/drill/verdict`, which was the expected failure.
+
+## A second model's check
+It found the new rule less strict: it misses a blocked file whenever refusals outnumber the stores into open groups. A refusal need only touch the try, while a success must lie wholly inside it. That is not mended.
