@@ -1,9 +1,9 @@
 # B5654: three of the drill's excuses are wider than they need be
 
-Status: open. Effect: tests. Not reproduced.
+Status: open. Effect: tests.
 
 ## How it showed
-A model that had written none of them read the latest changes to the judge. It narrowed three other excuses, and left these. No run is known in which one hid a fault, and no story has been written for them.
+A model that had written none of them read the latest changes to the judge. It narrowed three other excuses, and left these. No run is known in which one hid a fault.
 
 | rule | what it would miss |
 |---|---|
@@ -13,3 +13,6 @@ A model that had written none of them read the latest changes to the judge. It n
 
 ## Cause
 Each counts or infers what the record did not have. The simulator now records swaps, so the last could demand one.
+
+## Tests
+`TestAHostThatOnlyHadTheSlotIsNoStandby` in `internal/drill/verdict` is the expected failure of the last.

@@ -1,10 +1,13 @@
 package verdict
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
+
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // alsoSeats gives a host seats in some further groups, from the start to the end.
@@ -64,4 +67,21 @@ func TestASoundSeatMayGoOnlyToAnEmptierStandbyThatKeptItsShelf(t *testing.T) {
 			t.Errorf("%s: got %v", name, f.Violations)
 		}
 	}
+}
+
+// The keepers' swaps are on record, and none gave e the seat before it took it from d.
+func TestAHostThatOnlyHadTheSlotIsNoStandby(t *testing.T) {
+	s := newStory()
+	s.stoodBy(0)
+	s.alsoSeats("d", 4)
+	s.gain("e", 0, 20)
+	s.fault("e", 21, 28, down)
+	s.Seats[2].Hosts[0] = "e"
+	s.swap("d", 26.5).swap("e", 77)
+	var f Finding
+	var missed error
+	if checkNotRobbed(newHistory(&s.Record, 0), &f); len(f.Violations) == 0 {
+		missed = errors.New("the robbery passed for levelling")
+	}
+	knownbug.Shows(t, "B5654", missed)
 }
