@@ -257,11 +257,11 @@ func (h *Host) lacksNews() bool {
 	return time.Since(h.contact.newsAt) > grace
 }
 
-func (h *Host) tellUnpinged(context.Context, rpc.Caller, rpc.None) (time.Duration, error) {
+func (h *Host) tellUnpinged(_ context.Context, _ rpc.Caller, keeperRan time.Duration) (time.Duration, error) {
 	grace := h.deadline().Grace()
 	h.contact.mu.Lock()
 	defer h.contact.mu.Unlock()
-	if time.Since(h.contact.backAt) > grace {
+	if time.Since(h.contact.backAt) > min(grace, keeperRan) {
 		return 0, nil
 	}
 	return h.contact.unpinged, nil

@@ -34,7 +34,7 @@ func ageAfterRestart(t *testing.T, downtime, claim time.Duration, meanwhile func
 	api.Rebuild.Handle(front, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) {
 		return rpc.None{}, rpc.Errorf(rpc.Busy, "no room")
 	})
-	api.Unpinged.Handle(front, func(context.Context, rpc.Caller, rpc.None) (time.Duration, error) { return claim, nil })
+	api.Unpinged.Handle(front, func(context.Context, rpc.Caller, time.Duration) (time.Duration, error) { return claim, nil })
 	s.AwaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost > 0 })
 	time.Sleep(s.Deadline.Grace())
 	s.EditRecord(s.ShelfOf(s.F, 0).Group, func(rec *group.Record) {
@@ -76,6 +76,22 @@ func TestATimeInWhichAKeeperWasCutOffCountsOnce(t *testing.T) {
 			time.Sleep(downtime)
 			s.Keeper.Stop()
 			s.Keeper.Dial = dial
+		})
+		if age < downtime || age > downtime*3/2 {
+			t.Errorf("a loss of just over %v is said to be %v old", downtime, age)
+		}
+	})
+}
+
+func TestADowntimeCountsOnceIfTheKeeperRestartsSoonAfter(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		age := ageAfterRestart(t, 0, 0, func(s rig.Stored) {
+			s.Keeper.Stop()
+			time.Sleep(downtime)
+			s.Start(s.Keeper)
+			s.AwaitSure()
+			time.Sleep(s.Deadline.Grace() / 3)
+			s.Keeper.Stop()
 		})
 		if age < downtime || age > downtime*3/2 {
 			t.Errorf("a loss of just over %v is said to be %v old", downtime, age)
