@@ -8,12 +8,17 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
+
+// lockTimeout bounds the wait for another process's save, so that one that is paused holds up no call for long.
+const lockTimeout = 250 * time.Millisecond
 
 // Jar keeps the marks in memory, and in the first of its files that can be written. It is safe for concurrent use.
 type Jar struct {
@@ -24,7 +29,8 @@ type Jar struct {
 	marks   []api.ClientMark // never changed in place
 	unsaved bool
 
-	saving sync.Mutex
+	saving chan struct{}    // a mutex would stop fake time while its holder waits for the lock
+	config string           // locked in place of the files, which a save may replace
 	paths  []string         // none without a config file
 	saved  []api.ClientMark // what the files had when this client last read or wrote them
 }
@@ -37,12 +43,12 @@ type savedMarks struct {
 
 // New returns an empty jar.
 func New(trust *identity.Trust, keepers []rpc.Peer) *Jar {
-	return &Jar{trust: trust, configured: keepers}
+	return &Jar{trust: trust, configured: keepers, saving: make(chan struct{}, 1)}
 }
 
-// Open gives the jar its files. It comes before any call.
-func (j *Jar) Open(paths ...string) {
-	j.paths = paths
+// Open gives the jar its files, and the config that they belong to. It comes before any call.
+func (j *Jar) Open(config string, paths ...string) {
+	j.config, j.paths = config, paths
 	j.saved = j.load()
 	j.marks = j.saved
 }
@@ -87,8 +93,8 @@ func withMark(marks []api.ClientMark, m api.ClientMark) []api.ClientMark {
 
 // save writes the marks, together with those that other processes have saved meanwhile. Calls that overlap share a write.
 func (j *Jar) save() {
-	j.saving.Lock()
-	defer j.saving.Unlock()
+	j.saving <- struct{}{}
+	defer func() { <-j.saving }()
 	j.mu.Lock()
 	unsaved := j.unsaved
 	j.unsaved = false
@@ -96,6 +102,7 @@ func (j *Jar) save() {
 	if !unsaved {
 		return
 	}
+	defer j.lock()()
 	found := j.load()
 	j.mu.Lock()
 	for _, m := range without(found, j.saved) {
@@ -113,6 +120,21 @@ func (j *Jar) save() {
 			return
 		}
 	}
+}
+
+// lock keeps other processes from saving between a load and a write, which would undo their marks. A save goes on without it if need be.
+func (j *Jar) lock() (unlock func()) {
+	if info, err := os.Stat(j.config); err != nil || !info.Mode().IsRegular() { // To open a pipe would block.
+		return func() {}
+	}
+	f, err := os.Open(j.config)
+	if err != nil {
+		return func() {}
+	}
+	for start := time.Now(); !disk.TryLock(f) && time.Since(start) < lockTimeout; {
+		time.Sleep(time.Millisecond)
+	}
+	return func() { f.Close() }
 }
 
 // load passes over a file that is missing or damaged.

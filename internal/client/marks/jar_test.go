@@ -23,7 +23,7 @@ func mark(generation uint64, revision int64) api.ClientMark {
 
 func open(network byte, paths ...string) *Jar {
 	j := New(identity.NewTrust(networks[network]), []rpc.Peer{keeper})
-	j.Open(paths...)
+	j.Open("", paths...)
 	return j
 }
 

@@ -79,7 +79,7 @@ func (p *Parts) UseConfig(path string, cfg config.Client) error {
 		p.Names.Succession = *cfg.Succession
 	}
 	p.roots.Path = config.RootsFile(path)
-	p.marks.Open(config.MarksFile(path), config.SpareMarksFile(path, cfg.Network))
+	p.marks.Open(path, config.MarksFile(path), config.SpareMarksFile(path, cfg.Network))
 	return p.Core.UseConfig(path, cfg.Invitation)
 }
 
