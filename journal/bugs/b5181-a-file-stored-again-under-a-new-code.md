@@ -1,6 +1,6 @@
-# B5181: the last old host of a lost file that was stored again under a new code cannot leave
+# B5181: if over about 5,000 lost files are stored again under a new code, `status` still calls some lost, and their last old host cannot leave
 
-Status: fixed.
+Status: partly fixed. Effect: requests.
 
 ## How it showed
 A model that tested the admin's commands found it on real processes, in two runs of two. After `holdfast code`, an older file lost over n−k hosts, and its operator stored it again, as the runbook advises.
@@ -20,6 +20,14 @@ A leaving host's shelf of such a group counts as superseded once all the group's
 ## Cost
 A keeper reads each such file once, at 50 Mbit/s.
 
+## What is left
+A model that tested the fix stored 5,600 and 6,000 lost files again, on real processes. In both runs `copies_retired` stopped at 5,462, `status` went on warning, and `host leave` exited 1. With 300 files, or with no change of code, all cleared. No file is at risk.
+
+One `CopySearch` may read 16,384 index rows for a whole report or account, and always stops at the same place. Each file costs three, and more with further copies. Nothing rebuilds the old group, so the files beyond are never looked at.
+
+No fix was built. A keeper could remember each group's verdict, with the groups that it rests on, and spend the allowance on those that it looked at longest ago. For `host leave` alone, a search for each shelf would do.
+
 ## Tests
+`TestTheNewCopiesOfVeryManyLostFilesAreFound` in `internal/keeper/repair` is expected to fail. The test beside it has fewer files, and passes.
 `TestALostFileThatIsStoredAgainUnderANewCodeNoLongerCountsAsLost` and `TestAFalseCopyUnderANewCodeDoesNotHideALostFile` in `internal/keeper/tests/store`.
 For `host leave`, `TestTheLastHolderOfAFileThatIsStoredAgainUnderANewCodeMayLeave`.
