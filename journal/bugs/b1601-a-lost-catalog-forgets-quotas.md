@@ -28,7 +28,7 @@ A line has up to 66 bytes, and a ping 2 MB. Pages would need calls and files of 
 Expected failure: `TestTheQuotasOfVeryManyOperatorsOutlastTheCatalog` in `internal/keeper/tests/recovery`.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. Some bound must exist, but 10,000 is not forced: at 66 bytes a line, 2 MB holds about 30,000. So the bug stays open.
 
 The counts can outlive the keepers only on other machines, and what one ping carries has a bound. Pages without one stopped all stores, as above.
 More would need a store of its own on the witnesses, with its own calls and files, which is a new feature. The bound is over three times the 3,000 operators that the design is for, and it is the smallest users that are left out.

@@ -1,6 +1,6 @@
 # B1672: a slot that is damaged in three places can go to the trash with no check that another host has it
 
-Status: partly fixed. Effect: repair.
+Status: limit.
 
 ## How it showed
 A model that compared the documents with the promises found it. Only [the list of attacks](../attacks-and-defences.md#limits) admitted it, against P30.
@@ -25,7 +25,9 @@ A new call between hosts. A successor of release 0.1.0 lacks it, and names nothi
 A model that wrote none of the fix reopened this. If the packing list is lost too, a drop that names no successor sends the cells to the trash, and a stolen key can order that (P30). That a kept shelf would hold up a leave until a purge is a cost.
 Expected failure: `TestASlotThatHasLostItsHeaderAndTheLogIsNotDroppedWithNoSuccessor` in `host`.
 
-## Proposed as a limit
+## The argument for a limit
+A model that did not write this argument tried to break it, by reading. It holds.
+
 The disk has lost that slot before any drop. Every read, proof and rebuild opens a slot by its header, so its cells serve nobody, even once a keeper has sent the packing list again (`TestCellsThatNothingNamesServeNoReader`). The trash costs no file a slot.
 P30 asks for a challenge, and the host has no root to check one against. A root from the keeper or the successor does not help, as a thief names both.
 The one other choice is never to give up such bytes. But an upload syncs its line of the log together with its cells, so a power cut leaves the same bytes as this damage does.

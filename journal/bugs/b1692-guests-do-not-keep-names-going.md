@@ -1,6 +1,6 @@
 # B1692: in a closed network with few invited hosts, losing n−k of them stops names and S3, however many others remain
 
-Status: open. Effect: requests.
+Status: limit.
 
 ## How it showed
 A model that tested the [witnesses](../witnesses-of-each-write.md) found it on real processes, in 2 runs of 2. At 2 of 6, with 8 invited hosts and 8 guests, four invited hosts were killed.
@@ -37,7 +37,7 @@ Only new keepers that refuse names for good without a majority, whatever the adm
 `TestNamesGoOnWithoutNMinusKInvitedHostsWhereGuestsRemain` in `internal/keeper/tests` is the expected failure. `TestAKeeperWithHalfOfItsWitnessesGivesNoOldVersionForTheLatest` has the history that a fix must not get wrong.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds, and B2072 is the same bug. World B takes the admin's error of [B21](b21-second-catalog.md).
 
 It needs no restart. The keeper has run throughout, and half of its witnesses fall silent.
 - In world A they are dead, and nothing else has happened.
@@ -48,6 +48,6 @@ So a head that is given in A is given in B, where it is old. To serve names in A
 But that side sees just what it would if the keeper and the near half were dead, and names would then be stopped for good. So one of three must give: a right head (P82), names with no admin (P3), or any way to outlive half of the hosts.
 The right answer wins, and the admin's one command is the way on. Both attempts above met exactly this history.
 
-## Known issue
+## What a user sees
 If half of a closed network's invited hosts go at once, names' latest versions and S3 are `unavailable` until they return, or the admin runs `end-wait --yes`. Guests do not help.
 To bear the loss of n−k hosts, invite over twice that many: 33 at 8 of 24. `status` warns until then.

@@ -27,7 +27,7 @@ In `keeper/tests/store`, `TestStoresThatAreNeverCommittedStayWithinAQuota` and `
 The second also has the expected failure. On real processes, a `put` of 100 MiB was killed under a quota of 150, and another file of that size was then stored.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds. The bug stays open, since for tickets at several keepers it shows only that a fix would cost a write.
 
 An honest operator whose host fails after the proofs, and an altered one that drops its commit, send a keeper the same offers. Until the seal no keeper knows what the hosts have kept.
 So the further tries must either count, which denies the honest operator a file that fits its quota, or be free until the seal. To seal before each try would cost the honest operator a group of its allowance for each failed host.

@@ -49,7 +49,7 @@ A host knows when it was last pinged. We first had keepers add the least time th
 
 A keeper that starts with saved ages now asks its [witnesses](../witnesses-of-each-write.md), and adds the longest time that over half of them have run with no ping (`witness/downtime.go`). They go by their steady clocks.
 It saves no ages while they do not answer, or a time in which it ran and was cut off would count twice. That costs one new call to each witness at a start. An earlier version refuses it, and counts as zero.
-The tests are `TestALossKeepsItsAgeIfAClockIsPutBackWithNoKeeper` and `TestATimeInWhichAKeeperWasCutOffCountsOnce` in `keeper/tests/status`. It has not been run on real processes.
+The tests are `TestALossKeepsItsAgeIfAClockIsPutBackWithNoKeeper` and `TestATimeInWhichAKeeperWasCutOffCountsOnce` in `keeper/tests/status`. A model that ran it on real processes found [B5740](b5740-a-downtime-counted-twice.md).
 
 ## What is left
 The age is still short by a downtime of under a grace, or if half of the witnesses have restarted too, or at a keeper that has lost its own file of ages. `status` then warns all the same, and counts the shelves in `shelves_lost_untimed`.
@@ -57,7 +57,7 @@ The age of the oldest unproved slot is short for a proof period. `stat` does not
 Expected failure: `TestALossKeepsItsAgeIfAClockIsPutBackWithEveryNodeDown`.
 
 ## Why no rule ends it
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds only if the machines reboot. Otherwise a saved boot ID and `CLOCK_BOOTTIME` would time the downtime, even under a grace, so the bug stays open.
 
 In world A every node is down for an hour, and the clocks, which were an hour fast, are put right meanwhile, as on one machine or with one bad time server. In world B the clocks are right, and the nodes are down for a moment.
 Every disk and clock then reads the same in both, and in B the smaller age is the true one. So no figure is right in both, and all that `status` can do is to say that it has not timed the loss, as it does.

@@ -1,6 +1,6 @@
 # B18: small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole`
 
-Status: partly fixed. Effect: misleading.
+Status: limit.
 
 ## How it showed
 The same 4 KiB was overwritten in one more slot of a file every deadline and a half. No slot was repaired, `status` stayed green, and after n−k+1
@@ -58,7 +58,7 @@ The risk is also small. At the target, churn rebuilds a seat of each group every
 and 5% of the hosts are gone, the chance of any loss in 2 PB is about one in a billion. These figures are arithmetic, and were not measured.
 
 ## Why no check can end it
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds.
 
 In world A one sector of a slot rots just after a deadline begins, and the disk reports nothing. In world B it does not. Until somebody reads that sector from the platter, every node has seen the same bytes in both, so `stat` says the same, and in B it must say `whole`.
 No code, tag or sum helps: whatever is computed without that sector is the same in both worlds. Nor do the other slots, which are sound in both. So a rule that reads a share p of the sectors in a deadline misses some sector with a chance of at least 1−p, and certainty takes p = 1.
@@ -92,7 +92,7 @@ A third model, which wrote none of the scrub, found on fake time that a host whi
 (`TestAHostThatNeverRunsForAGraceStillScrubsEveryShelf`, `TestAnOrderedScrubOutlastsARestart`).
 A model overwrote 512 bytes at the same place in three slots of a 4 MiB file, one after another, on real processes. Each damaged slot was gone within four seconds, at a deadline of 30 s, and the file was read afterwards.
 
-## Known issue
+## What a user sees
 Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. It also gives each slot's last full read, by its host's word. An honest host finds it within 20 minutes if it holds up to 1.5 GB,
 a day at 150 GB, and a week at most, and keepers look once a week for damage that a host hides. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` checks
 every byte of a file now, hidden damage included, and what it finds is repaired.

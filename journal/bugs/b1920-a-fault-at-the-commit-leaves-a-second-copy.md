@@ -35,7 +35,7 @@ A slow batch takes one more round trip.
 In `client`, `TestAKeeperThatFailsDuringALongUploadCostsNoSecondCopy` failed without the fix. `TestAKeeperThatFailsJustBeforeTheCommitCostsNoSecondCopy` is expected to fail.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds for avoiding the copy, but not against freeing it later: with the same entry whole elsewhere, a lost commit does not matter. The second charge could go too, so the bug stays open.
 
 A host must keep a slot from its proof on, since the commit may have happened (P1), and the proofs must come before the commit. So a failure between the two always leaves a whole copy that is in no list.
 To avoid a second, the client must commit that same copy through another keeper. That is a new protocol: the first keeper's session must be known to have ended, or two keepers would give out places in one group, and the store waits for that.

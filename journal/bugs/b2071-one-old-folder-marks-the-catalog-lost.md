@@ -1,6 +1,6 @@
 # B2071: a keeper's backup from before a change of members can make a sound catalog count as lost
 
-Status: partly fixed. Effect: requests.
+Status: limit.
 
 ## How it showed
 A model that tested the fix of B1986 found it on real processes (P10, P17, P28, P316). One member became three. The first one's whole folder was then put back from before the change, and started without `--restored`, as a machine does that boots from a snapshot.
@@ -33,7 +33,7 @@ Copy `keeper.toml` again before you start such a folder.
 Expected failure: `TestAnOldFolderThatMeetsOneStaleHostLosesNoCatalog` in `internal/keeper/tests/witnesses`.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds.
 
 The true keepers are shown a mark that they do not know, signed under the old members, by a host that has missed the change.
 - In world A the old folder ran for a minute, and took no store.

@@ -1,6 +1,6 @@
 # B2072: names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks
 
-Status: partly fixed. Effect: requests.
+Status: limit.
 
 ## How it showed
 A model that tested the fixes emptied three of six hosts at once, at 2 of 6, on real processes (P10, P17, P286, P290). The keeper was never touched.
@@ -33,7 +33,7 @@ But it does take versions after `end-wait --yes`. [A rule that lets names go on]
 Replace fewer than half of the hosts' disks at a time. Otherwise run `end-wait --yes`, and resume the names.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds, and B1692 is the same bug. World B takes the admin's error of [B21](b21-second-catalog.md).
 
 It is [B1692's](b1692-guests-do-not-keep-names-going.md#the-argument-for-a-limit), since a host that returns empty knows no more than one that is dead.
 In world A the three were only off, and then emptied. In world B a replacement of the keeper ran with them and with new hosts, was given `end-wait --yes`, and took a version. The three were then emptied, and the new hosts are off.

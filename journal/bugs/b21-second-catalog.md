@@ -76,4 +76,4 @@ A later model found that the argument leaves out the client that stored the new 
 A client that only reads now gets a mark too. That is tested after a rollback, and not between rival keepers, where the same check refuses the denial.
 
 What is left is a client with no mark that reaches only the old keepers. It, those keepers and their witnesses have the same bytes whether the admin has run `end-wait` on the far side of the partition or not, and in the second case P17 demands `not_found`.
-The bug stays open until someone else has tried to break that, and for the two kinds of client that [B55](b55-the-admins-word.md#the-argument-for-what-is-left) names.
+A model that did not write this argument tried to break it, by reading. It holds for a client that knows nothing, but overlooked [B5741](b5741-a-save-overwrote-a-later-mark.md). The bug stays open, since an answer can be wrong for the two kinds of client that [B55](b55-the-admins-word.md#the-argument-for-what-is-left) names.

@@ -18,5 +18,7 @@ To refuse it by its length was tried and undone: a stream cannot be read ahead, 
 
 Both may be limits. Until a stream has been read, nobody can know which of its parts are free, so any early refusal refuses some that fit. And to keep quota for a file from other machines' stores takes a reservation in the catalog, with a lease, which is a new feature.
 
+A model that did not write this argument tried to break it, by reading. It holds. The bug stays open, since a reservation would mend the second case, though that is a new feature.
+
 ## Tests
 `TestFilesInPartsThatFitTheQuotaOnlyAloneDoNotShareIt` in `internal/keeper/tests/store`. Beside it, `TestAStreamOfKnownSizeThatIsOverTheQuotaUsesNoneOfIt` and `TestAnotherStoreLeavesAFileInPartsItsQuota` are expected to fail.

@@ -1,6 +1,6 @@
 # B2285: a folder that `put` once could not find or read fails a list for as long as it has no file at all
 
-Status: partly fixed. Effect: requests.
+Status: limit.
 
 ## How it showed
 A model that tested the clients made a folder unreadable for one `put --json d >> list`. The next run stored all of it, but `get --list` still exited 1, and advised storing it again (P125).
@@ -20,7 +20,10 @@ That also mends a subfolder that was deleted, or whose name is not UTF-8. A run 
 An argument with no file at all has no line to carry `last`. Its failure stays until it has a file, or the line is deleted. So does that of an argument that has moved, since nothing shows that it is the same.
 A closing line for each run would mend the first. We chose against it: scripts take each line without a `code` for a file, and a job that runs `put --remove` finds its folder empty most of the time. An empty folder that was missing before is also what a disk that is not mounted looks like.
 
-This may be a limit. A folder that was missing and is now empty may be a mount point without its disk, and one that has moved may be another folder. To clear either failure would let `get --list` exit 0 with files missing.
+## The argument for a limit
+A folder that was missing and is now empty may be a mount point without its disk, and one that has moved may be another folder. To clear either failure would let `get --list` exit 0 with files missing.
+
+A model that did not write this argument tried to break it, by reading. It holds.
 
 ## Tests
 `unread_test.go` in `internal/app/bulk`, where `TestAFolderThatWasMissingAndIsEmptyClearsItsFailure` is expected to fail. `e2e/testdata/files.txtar` matches a whole line, and now has the new fields.

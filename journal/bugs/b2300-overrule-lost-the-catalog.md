@@ -28,3 +28,4 @@ The admin can hand the catalog over from the other copy first. `--yes` goes on, 
 ## Tests
 `TestOverrulingKeepsTheMembersThatMayHaveTheCatalog` in `internal/app/cli`. `TestAnOldFolderRecoversFilesOfALaterCodeOnceTheDeadMembersAreRemoved` in `e2e` has the whole recovery.
 `TestOverrulingDropsTheMembersOfASetWithoutAddressesOnlyIfTold` and `TestUndoingAMistakenOverruleKeepsTheCatalog` have the refusal. As expected failures they had wanted those members kept, which no set can do.
+A model that did not write the fix read them, and noted that they now assert only a refusal: `--yes` still drops those members.

@@ -18,7 +18,7 @@ The host would have to tell a keeper that the shelf has been handed over, and ke
 Expected failure: `TestAShelfThatComesBackFromTheTrashDoesNotDisplaceItsSuccessor` in `internal/keeper/tests/members`. With both assignments in one generation, the successor keeps its seat.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It does not hold: `bringBack` could wait for the scan, and use an unassigned label where a live successor has proved the seat. So the bug stays open.
 
 Once the shelf is back from the trash, the two hosts show assignments from two catalogs that ran at once, and nothing on either disk says which came last. The same two disks arise if the first holder is the true one.
 A keeper could remember that it had brought the shelf back, but not through a restart or a change of the host's keeper, and the group may have no record yet in which to note it.

@@ -14,7 +14,7 @@ That costs a sweep for each miss meanwhile, which any host can bring about. To s
 The test is `TestFilesUnderARevokedLabelAreReadThoughTheCatalogHasNoRoomForThem` in `keeper/tests/keys`. It has not been run on real processes.
 
 ### Why no fix is possible for guests
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds for guests. The bug stays open, since files can be lost.
 
 The catalog has been lost, the key K is revoked, and no running node remembers the group or its hosts. Then n guests show shelves that only K has labelled and sealed.
 

@@ -11,6 +11,8 @@ Nothing is freed. The file can be read from inside, `stat` does not call it whol
 A fix would have the old host send its shelf to the new one.
 
 ## Proposed as a limit
+A model that did not write this argument tried to break it, by reading. It holds. The bug stays open, since it names a possible fix, though that is a new feature.
+
 No host outside can open a connection to one inside, and every transfer of a shelf is opened by its receiver. A host inside could rebuild it, but that leaves it inside.
 So no choice of hosts or orders moves the bytes. It takes a new way to send a shelf, or keepers that carry it, and either is a new feature.
 

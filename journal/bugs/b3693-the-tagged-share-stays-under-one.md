@@ -14,3 +14,4 @@ Files of open groups count as not yet tagged, and a network that keeps storing n
 
 ## Tests
 `TestStatusShowsThatTaggingIsOverWhileFilesAreBeingStored` in `internal/keeper/tests/proofs` replaces the expected failure, which had asked for a share of 1. `TestOldSumsAreOnlyHints` wants the count above 0 in a new epoch.
+A model that did not write the fix read the test, and noted that it checks only `files_to_tag`: the share still stays under 1 while files come.

@@ -40,7 +40,7 @@ The command of 3a3fd73 still read the account. But if the hosts had gone off whi
 Without the revocation the empty shelves went by themselves. Not run: a shelf that gives read errors during its inventory, while the group's other hosts are away.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds for "safe to switch off". But P234 wants the shelf named and a failure, and not a wait, so the bug stays open.
 
 - **A damaged head in the trash.** The head is all that says which files the shelf has, and the catalog that knew is lost. In one world they have other copies, and in another they have none. Every readable byte is the same, so "safe to switch off" would be false in the second (P42).
 - **A guest's slot under a revoked label.** A failed store looks like an acknowledged one ([B581](b581-a-failed-store-after-a-lost-catalog.md#the-argument-for-a-limit)), so the slot is needed. A handover would have an honest host copy it, and so let a revoked key fill the swarm ([B250](b250-revoked-while-hosts-were-away.md#why-no-fix-is-possible-for-guests)).

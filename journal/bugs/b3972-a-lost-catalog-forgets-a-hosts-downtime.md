@@ -17,7 +17,7 @@ On fake time, with no other fault, a mostly-down host was replaced within 15 min
 `TestAMostlyDownHostIsReplacedInTimeThoughTheCatalogIsLost` in `internal/keeper/tests/repair` is expected to fail. Its host answers for 25 s in every five minutes, and was looked at once in each. It had lost its seat after 20 minutes with no other fault, 35 with one lost catalog, and 44 with two, which the test has.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds. The bug stays open, since it names a possible fix, though that is a new feature.
 
 After the loss, the only running machine that knows of the downtime is the host itself, whose word cannot count. The keeper sees the same from a host that has been mostly down for an hour, and from a sound one that has had a few short outages just now, as many do around a keeper's disaster.
 To judge the first sooner would take the seats of the second (P8). So the time must be measured again, unless witnesses keep each host's downtime, as they do operators' quotas.

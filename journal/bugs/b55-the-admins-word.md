@@ -70,7 +70,7 @@ A model that wrote none of it tried to break it, by reading. It holds. The only 
 A later model found that it holds only for a reader that knows nothing. The client that stored the file is a running machine that differs. Its marks now mend that. For any other reader the argument stands.
 
 ## The argument for what is left
-Nobody else has yet tried to break this form of it, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds for a client that knows nothing, but overlooked [B5741](b5741-a-save-overwrote-a-later-mark.md). The bug stays open, since an answer can be wrong.
 
 In world A the file was stored, and then every running keeper and host went back to a backup from before. In world B they were all just switched off at that moment, for as long, and the file was never stored.
 Each running node has the same disk in both. So has a client that never stored or read the file, one that can write no file at all and has restarted, and one whose disk went back too.
@@ -78,6 +78,8 @@ Together those are all who take part in the answer, so it is the same in both wo
 
 A client that was killed within a second of a new mark used to lose it, since the file was written late. It is now written before the call returns (`TestEachMarkIsSavedBeforeItsCallReturns`).
 That takes about 35 µs for each new mark, by overwriting the file. With a rename it took 0.6 to 1.1 ms, on a busy machine.
+
+A mark can also be overwritten by a process that is paused in a save ([B5741](b5741-a-save-overwrote-a-later-mark.md#what-is-left)).
 
 Two kinds of client could still differ, at a price:
 - One that read the file only while no keeper was sure of its catalog, or from the hosts with no keeper. A mark from such a keeper may be of a stray copy, and would stop that client's names at the true keepers.

@@ -41,7 +41,7 @@ That ended the second file's warning too, `get` called it `not_found`, and the h
 The runbook now says to move only the shelves of the file that the operators were asked about, and out of the host's folder. With only that shelf moved, the other file kept its warning, and was read once its host was back.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds only for `purge`. To hand the lone slot over would mend `host leave` and the revocation, so the bug stays open.
 
 In world A a store failed, and left one slot. In world B it was acknowledged, and its other hosts are off, and are named in no tally that a running host has. The catalog is then lost.
 The slot was written and proved before the two worlds parted, at the commit, and a host is told nothing of a commit. So every running disk is the same in both, and a rule that frees the slot in A frees a slot of an acknowledged file in B ([B12](b12-purge-of-an-acknowledged-file.md)).

@@ -58,7 +58,7 @@ A model that tested the rule for files beyond any shelf's end had two true files
 The code that gives out places showed that model no other way for a true file to lie so far out: a file that has its own group is always at offset 0. No thief was run on real processes.
 
 ## The argument for a limit
-Nobody else has yet tried to break this argument, so the bug stays open.
+A model that did not write this argument tried to break it, by reading. It holds for freeing the slot. The bug stays open, since a rescue that the admin orders could still repair the group, though that is a new command.
 
 In world A the slot is a thief's junk. In world B it is the last slot in reach of a file that was acknowledged in lost history, and the thief has had junk listed in its place.
 The stolen key can sign any label, with any mark and order, so every byte that a keeper can ask for is the same in both. To free the place in A destroys an acknowledged slot in B.

@@ -14,6 +14,8 @@ A front was built whose parts' ETags also named their stored files. On real proc
 Resuming from such ETags was not built. A new front could not know that an upload had been aborted or completed, so a late Complete could overwrite a later write. That is worse than this bug.
 
 ## Proposed as a limit
+A model that did not write this argument tried to break it, by reading. It holds. The bug stays open, since it names a possible fix, though that is a new feature.
+
 To go on, a new front must know the upload's parts, the bytes of those that waited in `TMPDIR`, and whether it was aborted or completed. Those spools have no names, so that a crash leaves no key on the disk.
 All three would need a durable record of uploads, shared by all fronts, which is a new feature. No acknowledged object is at stake.
 
