@@ -21,4 +21,4 @@ Up to 64 such probes at once from a keeper that is cut off. Lying probers can ha
 ## Tests
 `TestAHostThatTurnsSlowWhileItsKeeperIsCutOffIsNotGone` in `internal/keeper/tests/members`. As an expected failure it was wrong: the cut also parted the slow host from the test's own proxy, so nobody could reach it at all.
 It now plays the cut in the proxy. The host turns slow three minutes into the cut, as in the seeds.
-In `TestAHostThatTurnsSlowAsItsKeeperIsCutOffIsNotGone` it does so at once, and that one was seen to fail without the fix. The seeds were not rerun, since every change to repair gives them another course.
+In `TestAHostThatTurnsSlowAsItsKeeperIsCutOffIsNotGone` it does so at once. Only that one fails without the fix: the other passed three runs of three with it taken out, so neither shows the seeds' own course. The seeds were not rerun, since every change to repair gives them another course.

@@ -47,58 +47,43 @@ func TestRebuildsThatAreLeftWithASlowSourceTakeTurns(t *testing.T) {
 	loseAllButASlowSource(t, 1500*time.Millisecond)
 }
 
+// loseAllButTwo leaves a file with two holders, whose links carry so many slots in a deadline, if that is given. It fails if the repair is late.
+func loseAllButTwo(t *testing.T, slots ...int64) error {
+	const slot, deadline = 3 << 19, 90 * time.Second
+	s := rig.StartSwarmOf(t, 6, 12, settings.Deadline(deadline), false)
+	f := s.Put(2 * slot)
+	holders := s.AwaitWhole(f)
+	for i, count := range slots {
+		limitLink(s, holders[i], count*slot/int64(deadline.Seconds()))
+	}
+	time.Sleep(2 * s.Deadline.Grace())
+	rig.Stop(holders[2:]...)
+	time.Sleep(deadline)
+	if !isRebuilt(s, f, holders) {
+		return errors.New("the file is not whole after a deadline")
+	}
+	return nil
+}
+
 // The slow source is the only host that states its link, so it passes for a typical one.
 func TestRebuildsTakeTurnsAtASlowSourceThoughNoOtherHostStatesItsLink(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const slot, deadline = 3 << 19, 90 * time.Second
-		s := rig.StartSwarmOf(t, 6, 12, settings.Deadline(deadline), false)
-		f := s.Put(2 * slot)
-		holders := s.AwaitWhole(f)
-		limitLink(s, holders[0], 3*slot/int64(deadline.Seconds()))
-		time.Sleep(2 * s.Deadline.Grace())
-		rig.Stop(holders[2:]...)
-		time.Sleep(deadline)
-		if !isRebuilt(s, f, holders) {
-			t.Error("the file is not whole after a deadline")
+		if err := loseAllButTwo(t, 3); err != nil {
+			t.Error(err)
 		}
 	})
 }
 
 // The quicker survivor sets the typical link, so a turn at the slower one is timed for that, and rebuilds share it.
 func TestRebuildsTakeTurnsAtTheSlowerOfTwoSlowSources(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		const slot, deadline = 3 << 19, 90 * time.Second
-		s := rig.StartSwarmOf(t, 6, 12, settings.Deadline(deadline), false)
-		f := s.Put(2 * slot)
-		holders := s.AwaitWhole(f)
-		limitLink(s, holders[0], 3*slot/int64(deadline.Seconds()))
-		limitLink(s, holders[1], 13*slot/int64(deadline.Seconds()))
-		time.Sleep(2 * s.Deadline.Grace())
-		rig.Stop(holders[2:]...)
-		time.Sleep(deadline)
-		var late error
-		if !isRebuilt(s, f, holders) {
-			late = errors.New("the file is not whole after a deadline")
-		}
-		knownbug.Shows(t, "B2131", late)
-	})
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B2131", loseAllButTwo(t, 3, 13)) })
 }
 
 // An attempt at B2131 timed these rebuilds by the free hosts' links, and they were given up again and again.
 func TestAFileIsRebuiltInTimeThoughAllOfItsSourcesAreSlow(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const slot, deadline = 3 << 19, 90 * time.Second
-		s := rig.StartSwarmOf(t, 6, 12, settings.Deadline(deadline), false)
-		f := s.Put(2 * slot)
-		holders := s.AwaitWhole(f)
-		for _, h := range holders[:2] {
-			limitLink(s, h, 10*slot/int64(deadline.Seconds()))
-		}
-		time.Sleep(2 * s.Deadline.Grace())
-		rig.Stop(holders[2:]...)
-		time.Sleep(deadline)
-		if !isRebuilt(s, f, holders) {
-			t.Error("the file is not whole after a deadline")
+		if err := loseAllButTwo(t, 10, 10); err != nil {
+			t.Error(err)
 		}
 	})
 }
