@@ -24,7 +24,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B15](b15-slot-proved-that-the-disk-never-got.md) | after a failed sync and a restart, a host proved a slot that its disk never got | fixed |
 | [B16](b16-two-wrong-slots.md) | a readable file with two wrong slots had all its slots written off | fixed |
 | [B17](b17-commands-destroyed-files.md) | commands destroyed a user's file or key unasked | fixed |
-| [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **partly fixed** |
+| [B18](b18-small-damage-goes-unseen.md) | small damage to a slot can go unseen for longer than the deadline, while `stat` says `whole` | **limit** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
 | [B21](b21-second-catalog.md) | if `end-wait` is run at new keepers while the old ones still run with most hosts, the old ones deny new files to a client that has no mark of them | **partly fixed** |
@@ -266,8 +266,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
 | [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a long list ends after its timeout, if its output is slow | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | fixed |
-| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hostile hosts can give an honest host's seat to an accomplice | **partly fixed** |
-| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
+| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hostile hosts can give an honest host's seat to an accomplice | **limit** |
+| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **limit** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
 | [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | fixed |
 | [B735](b735-a-slow-opening-lets-a-second-sender-in.md) | a file that a crowd stores was kept twice if its group was slow to open | fixed |
@@ -508,11 +508,11 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1669](b1669-replacing-a-member-stops-stores.md) | a change of members leaves the keepers with no quorum for a few seconds | **partly fixed** |
 | [B1670](b1670-a-mostly-down-host-loses-its-seats.md) | a host that is down more than it is up is replaced, though each outage is under five minutes | **open** |
 | [B1671](b1671-a-restart-keeps-a-vanished-clients-slot.md) | a host that is killed keeps the slot of a store whose client vanished, until a purge | **limit** |
-| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that is damaged in three places can go to the trash with no check that another host has it | **partly fixed** |
+| [B1672](b1672-a-slot-with-no-header-is-not-kept.md) | a slot that is damaged in three places can go to the trash with no check that another host has it | **limit** |
 | [B1673](b1673-no-warning-of-a-region-over-its-share.md) | `status` did not warn of a region over its share until that region could take a file | fixed |
 | [B1690](b1690-hosts-cut-from-each-other-are-dismissed.md) | hosts that only cannot call each other are dismissed for a day, up to all of them | fixed |
 | [B1691](b1691-the-first-host-stops-all-stores.md) | a host that joins a new network first, and stops before others join, holds up every store | fixed |
-| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many others remain | **open** |
+| [B1692](b1692-guests-do-not-keep-names-going.md) | in a closed network with few invited hosts, losing n−k of them stops names and S3, however many others remain | **limit** |
 | [B1693](b1693-emptied-witnesses-vouch-for-an-old-catalog.md) | if the keepers are restored without `--restored` and most hosts lose their disks, a name has an old version and newer files are `not_found` | fixed |
 | [B1701](b1701-a-replaced-keeper-serves-an-old-version.md) | a keeper that was cut off and replaced gave an old version as the latest, and took writes | fixed |
 | [B1702](b1702-etcd-stalls-in-the-largest-storms.md) | while a large loss among tens of thousands of hosts is repaired, stores can take ten seconds or more | **partly fixed** |
@@ -525,7 +525,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1712](b1712-a-cut-off-keeper-replaced-hosts-while-others-were-down.md) | a keeper that was cut off from some hosts replaced their shelves while others were down | fixed |
 | [B1713](b1713-an-honest-host-lost-seats-in-a-large-storm.md) | an honest host can be replaced while a very large loss is repaired | **open** |
 | [B1714](b1714-unfinished-stores-pass-a-quota.md) | an altered client can pass its quota by leaving the same files unfinished again, or at each keeper | **partly fixed** |
-| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **open** |
+| [B1715](b1715-joins-through-a-proxy.md) | a keeper behind a proxy calls private addresses that a joining host names | **limit** |
 | [B1716](b1716-an-old-folder-undoes-a-revocation.md) | an old copy of the admin's folder could bring back a revoked invitation | fixed |
 | [B1717](b1717-clients-do-not-check-the-limit-on-an-invitation.md) | a stolen keeper's key can put a whole file on one invitation's hosts | fixed |
 | [B1808](b1808-end-wait-did-not-ask-about-old-keepers.md) | after a lost catalog, `end-wait` went on without most hosts and did not ask | fixed |
@@ -556,7 +556,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B1982](b1982-revoked-keys-were-listed-as-live.md) | after a restore, `operator list` showed revoked keys as live | fixed |
 | [B1983](b1983-a-successor-had-no-quota.md) | `operator add --names-of` gave the new key no quota | fixed |
 | [B1984](b1984-on-windows-a-keeper-exits-when-etcd-fails.md) | on Windows, a keeper whose etcd has failed exits | **open** |
-| [B1985](b1985-only-n-hosts-have-room.md) | where only n hosts have room, stores are taken though a loss could not be repaired | **partly fixed** |
+| [B1985](b1985-only-n-hosts-have-room.md) | where only n hosts have room, stores are taken though a loss could not be repaired | **limit** |
 | [B1986](b1986-an-emptied-keeper-went-by-the-old-members.md) | after a change of members, a keeper with an old or empty disk went by the old members | fixed |
 | [B2000](b2000-a-waiting-file-undid-its-later-bytes.md) | `put --name` put a small file's old bytes over newer ones | fixed |
 | [B2001](b2001-an-abandoned-write-undid-an-unchanged-put.md) | an abandoned write landed over a later `put --name` of unchanged bytes | fixed |
@@ -578,17 +578,17 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2042](b2042-upgraded-witnesses-lacked-the-charges.md) | after an upgrade, a lost catalog still forgot what operators had used | fixed |
 | [B2043](b2043-a-crowd-too-small-to-fill-the-links.md) | the test of fetching parts ahead failed now and then | fixed |
 | [B2050](b2050-new-keepers-that-meet-only-new-hosts.md) | replaced keepers denied new files, if they still ran and no old host reached the new ones | fixed |
-| [B2051](b2051-two-silences-are-taken-for-one.md) | a host is replaced after two short outages, if its keeper restarted in between | **partly fixed** |
+| [B2051](b2051-two-silences-are-taken-for-one.md) | a host is replaced after two short outages, if its keeper restarted in between | **limit** |
 | [B2060](b2060-stat-calls-a-copied-file-lost.md) | `stat` says `lost` of a file whose slots are on copies with no seat | fixed |
 | [B2070](b2070-full-disk-ends-a-keeper-at-a-change.md) | a keeper with a full disk exited when the members changed | fixed |
-| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | a keeper's backup from before a change of members can make a sound catalog count as lost | **partly fixed** |
-| [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **partly fixed** |
+| [B2071](b2071-one-old-folder-marks-the-catalog-lost.md) | a keeper's backup from before a change of members can make a sound catalog count as lost | **limit** |
+| [B2072](b2072-emptied-hosts-stop-names.md) | names and S3 wait for the admin if half of a small network's hosts are away at once, and return with empty disks | **limit** |
 | [B2100](b2100-a-damaged-note-made-the-best-log-lose.md) | after a change of members, damage to one small file made the newest catalog lose to an older one | fixed |
 | [B2101](b2101-witnesses-whose-disks-hung.md) | witnesses whose disks hung stopped all stores, under a green status | fixed |
 | [B2102](b2102-racing-names-passed-the-limit.md) | names that were made at once passed an operator's limit of 1,000 | fixed |
 | [B2103](b2103-emptied-hosts-of-the-last-release-vouched.md) | a witness that ran release 0.1.0 still vouched for the catalog after it had lost its disk | fixed |
 | [B2130](b2130-a-slow-clock-makes-newcomers-old.md) | a keeper's wrong clock could make new hosts count as old | fixed |
-| [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds share a slow source, and are late, if no other host states its link | fixed |
+| [B2131](b2131-early-rebuilds-share-a-slow-source.md) | rebuilds are late if a file has only k sources, and their links are slow and unequal | **partly fixed** |
 | [B2132](b2132-one-failure-ended-spreading.md) | a group was never spread to a host that had restarted during the move | fixed |
 | [B2133](b2133-another-keepers-clock-dated-proofs.md) | if a keeper's clock was fast, `stat` could give too late a bound for a proof that the keepers have forgotten | fixed |
 | [B2160](b2160-a-readable-file-was-called-lost.md) | `stat` said `lost` of a wrongly encoded file that `get` returns | fixed |
@@ -626,7 +626,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B2282](b2282-half-a-line-blocked-the-list.md) | half a line that could not be erased keeps `put --list` from running again | fixed |
 | [B2283](b2283-parts-spent-the-quota.md) | a large upload that meets the quota midway leaves its first parts charged | **partly fixed** |
 | [B2284](b2284-a-slow-put-listed-old-bytes-last.md) | overlapping runs of `put` ended the list with the old bytes | fixed |
-| [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that `put` once could not find or read fails a list for as long as it has no file at all | **partly fixed** |
+| [B2285](b2285-an-unread-folder-failed-a-list-for-good.md) | a folder that `put` once could not find or read fails a list for as long as it has no file at all | **limit** |
 | [B2286](b2286-a-put-with-a-time-limit-never-advanced.md) | a `put` whose `--timeout` is too short for eight files at once stores none of them | **open** |
 | [B2287](b2287-put-ran-out-of-descriptors.md) | `put` of a folder failed under `ulimit -n 64` | fixed |
 | [B2300](b2300-overrule-lost-the-catalog.md) | `keeper announce --overrule` lost the catalog if the member that was left was behind | fixed |
@@ -768,7 +768,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5010](b5010-seats-with-no-host-stopped-all-repair.md) | seats that no host could take stopped all repair behind them, and files were lost | fixed |
 | [B5011](b5011-old-trash-stopped-repair.md) | while one of two keepers is down for over a day of outages, old trash can take the room for repairs | **partly fixed** |
 | [B5012](b5012-a-starvers-seats-are-late-among-homes.md) | while hosts often reboot and sleep, one that starves its readers can be replaced late | **partly fixed** |
-| [B5013](b5013-a-crowd-of-readers-costs-seats.md) | a crowd of readers on slow links can have honest hosts replaced and suspended | fixed |
+| [B5013](b5013-a-crowd-of-readers-costs-seats.md) | a crowd of readers that shares a slow path can have honest hosts replaced | **partly fixed** |
 | [B5014](b5014-status-and-previews-disagreed-with-admission.md) | `bytes_admissible` and the admin's previews disagreed with admission | fixed |
 | [B5015](b5015-left-over-shelves-wait-for-good.md) | with sides, `host leave` can wait for good after `untrash`, or on a side with few hosts, and `status` does not warn | fixed |
 | [B5016](b5016-a-handover-in-a-group-that-lacks-seats.md) | a host that returns can be told to trash its old shelf while that file has no slots to spare | fixed |
@@ -826,7 +826,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5164](b5164-end-wait-took-the-keepers-silence-for-the-hosts.md) | `end-wait` took the keepers' own silence for the hosts' | fixed |
 | [B5165](b5165-status-missed-a-member-whose-writes-stalled.md) | `status` did not warn of a member that got heartbeats and no writes | fixed |
 | [B5180](b5180-a-temporary-twin-passes-a-keepers-challenge.md) | with a stolen keeper's key, a small temporary file could pass the keepers' checks as a permanent one | fixed |
-| [B5181](b5181-a-file-stored-again-under-a-new-code.md) | the last old host of a lost file that was stored again under a new code cannot leave | fixed |
+| [B5181](b5181-a-file-stored-again-under-a-new-code.md) | if over about 5,000 lost files are stored again under a new code, `status` still calls some lost, and their last old host cannot leave | **partly fixed** |
 | [B5182](b5182-a-restart-without-a-quorum-forgot-the-copies.md) | a keeper with no quorum forgot its copies at a restart, and files were then lost | fixed |
 | [B5183](b5183-an-ended-file-comes-back-for-good.md) | after a lost catalog, one old piece of an expired file can come back for good, and keep its host from leaving | fixed |
 | [B5184](b5184-a-full-keeper-does-not-copy-its-last-files.md) | a lone keeper that restarts with a full disk does not repair the last files that it acknowledged, until the disk has room | **open** |
@@ -834,7 +834,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5201](b5201-lost-shelves-were-a-storm-for-good.md) | shelves that nobody could rebuild made a storm for good, so nothing was tagged or relayed again | fixed |
 | [B5202](b5202-refused-shelves-took-all-of-a-hosts-turns.md) | shelves that a host refused for want of room took all of its turns, and files that would have fitted were lost | fixed |
 | [B5203](b5203-put-stored-the-clients-marks.md) | `put` took the client's own `.marks` file for data, and failed a mirror of the config's folder | fixed |
-| [B5204](b5204-a-dead-host-outlasts-a-lone-members-restarts.md) | while the only voting keeper restarts several times a minute, a dead host is not given up, so its slots are repaired late | fixed |
+| [B5204](b5204-a-dead-host-outlasts-a-lone-members-restarts.md) | nothing is repaired while the only voting keeper restarts several times a minute | **partly fixed** |
 | [B5320](b5320-unequal-hosts-outlasted-the-forecast.md) | among unequal hosts, keepers admitted more than would heal in time | fixed |
 | [B5340](b5340-a-storms-polls-load-the-hosts.md) | `drill storm` loads the hosts with its own polls, and counts their lag as heal time | fixed |
 | [B5341](b5341-queued-seats-go-to-slow-hosts.md) | a storm's queued seats go to slow hosts, and are later rebuilt many times over | fixed |
@@ -851,7 +851,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5450](b5450-a-keeper-that-was-far-behind-kept-its-work.md) | a keeper that was far behind on proofs kept its work | fixed |
 | [B5451](b5451-a-bulk-stat-waited-for-one-host-at-every-file.md) | after all keepers restarted, a bulk `stat` waited for a stalling host at every file | fixed |
 | [B5452](b5452-one-tiny-disk-stopped-all-stores.md) | one host that stated a tiny disk stopped all stores of a small network | fixed |
-| [B5453](b5453-a-slow-keeper-takes-its-work-back-at-once.md) | a keeper that is too slow for its proofs takes its work back within seconds | fixed |
+| [B5453](b5453-a-slow-keeper-takes-its-work-back-at-once.md) | proofs are overdue whenever a keeper that is too slow for them takes its work back | **partly fixed** |
 | [B5454](b5454-seats-queue-for-one-quick-host.md) | if only a few quick hosts have room, a storm waits for them while slow hosts stand idle | fixed |
 | [B5460](b5460-the-judge-misses-a-seat-held-before-the-first-report.md) | the drill's judge takes levelling for robbery, if the standby had its seat before a file's first report | fixed |
 | [B5461](b5461-a-rebuild-gives-up-on-a-late-last-source.md) | a file that is down to k slots is not rebuilt while one of their hosts answers minutes late | fixed |
@@ -878,4 +878,8 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5651](b5651-forgotten-rebuilds-stopped-repair.md) | early rebuilds that a keeper forgot kept their hosts from all repair for a deadline | fixed |
 | [B5652](b5652-a-new-client-stalled-on-old-hosts.md) | a client of 0.2.0 could not make a relayed store through hosts of 9bc13c75 | fixed |
 | [B5653](b5653-three-tests-failed-now-and-then.md) | three tests failed now and then | fixed |
+| [B5654](b5654-the-judge-excuses-too-much.md) | three of the drill's excuses are wider than they need be | **open** |
 | [B5700](b5700-false-dates-made-rclone-destroy-sound-data.md) | false dates made rclone delete or overwrite sound data | fixed |
+| [B5720](b5720-a-resting-keeper-left-work-with-a-broken-one.md) | a keeper that rests for being slow leaves half of the groups with a broken keeper | fixed |
+| [B5740](b5740-a-downtime-counted-twice.md) | a restart soon after the keepers' downtime added that time to a loss's age again | fixed |
+| [B5741](b5741-a-save-overwrote-a-later-mark.md) | a client that is paused while it saves a mark can overwrite another's later one, and so hide that the keepers have gone back to a backup | **partly fixed** |
