@@ -253,6 +253,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A newcomer's week](a-newcomers-week.md) | A model used only the package and the guides for seven nightly archives: what held, and what misled it. |
 | [The last check](the-last-check.md) | The runs after the last fixes, and for each promise what checked it and whether it held. |
 | [Checking release 0.2](checking-release-0.2.md) | The reviewing models' scripts and the upgrades from each release, and what they found. |
+| [Searching release 0.2](searching-release-0.2.md) | What fresh models found in the release and in its fixes, what was undone, and the leads that are left. |
 | [Results up to the first release](results-of-the-first-release.md) | Every bar that was set, and the figure that was reached. |
 | [Scale up to the first release](scale-of-the-first-release.md) | The target's counts, 10,000 hosts on real machines, a modelled month, and what would break at ten times the target. |
 | [Attacks and defences](attacks-and-defences.md) | Each attack that was considered for the first release, and what stops it. |

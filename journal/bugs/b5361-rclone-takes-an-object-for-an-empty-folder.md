@@ -32,7 +32,7 @@ A folder that has keys was refused too, for 15 minutes after the front had start
 Once a file had become a folder, `copy` and `sync` of the tree above it exited 1, with 1.60 and 1.73, so a sync could not delete the stale object either. A front that is started for each backup never left that window.
 The code is in [the patch](../unmerged/b5700-attempt.patch).
 
-The tester proposed to allow `KEY/` only if the front has just given rclone a page with that folder, or to note failed HEADs by key. Neither was built.
+The model that tested it proposed to allow `KEY/` only if the front has just given rclone a page with that folder, or to note failed HEADs by key. Neither was built.
 The first refuses a walk whose requests go to several fronts, and the second misses a HEAD that failed at a proxy or while the front was down.
 
 ## Tests

@@ -1,4 +1,4 @@
-# B5563: an `--exclude` that named a folder from above published it, if the source was spelled another way
+# B5563: `put` can publish a folder that `--exclude` names from above its source, if the pattern has a wildcard before a link
 
 Status: partly fixed. Effect: wrong answer.
 
