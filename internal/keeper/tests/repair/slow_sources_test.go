@@ -24,13 +24,13 @@ func limitLink(s *rig.Swarm, h *rig.Node, rate int64) {
 }
 
 // isRebuilt reports whether a file that lost all but the first two of its holders has every slot again.
-// A slow survivor's link needs over a grace for a test read, so its slot may be suspect though it has been proved (B5653).
-func isRebuilt(s *rig.Swarm, f rig.File, holders []*rig.Node, slow ...*rig.Node) bool {
+// A slow link needs over a grace for a test read, whether it serves it (B5653) or makes it (B5721). So either survivor's slot may be suspect though it has been proved.
+func isRebuilt(s *rig.Swarm, f rig.File, holders []*rig.Node) bool {
 	report, err := s.Client.Stat(s.Context(), f.Cid)
 	s.Must(err)
 	for i, slot := range report.Slots {
 		lost := slices.ContainsFunc(holders[2:], func(h *rig.Node) bool { return h.Self.ID() == slot.Host })
-		disputed := slices.Contains(slow, holders[i]) && slot.Host == holders[i].Self.ID() && slot.State == "suspect" && s.AnyStatus().HostsDisputed > 0
+		disputed := i < 2 && slot.Host == holders[i].Self.ID() && slot.State == "suspect" && s.AnyStatus().HostsDisputed > 0
 		if lost || slot.State != "held" && !(disputed && time.Since(slot.LastProof) < time.Duration(s.Deadline)) {
 			s.Logf("slot %d is %s on %.8s, and was proved at %v", i, slot.State, slot.Host, slot.LastProof)
 			return false
@@ -53,17 +53,13 @@ func loseAllButTwo(t *testing.T, slots ...int64) error {
 	s := rig.StartSwarmOf(t, 6, 12, settings.Deadline(deadline), false)
 	f := s.Put(2 * slot)
 	holders := s.AwaitWhole(f)
-	var slow []*rig.Node
 	for i, count := range slots {
 		limitLink(s, holders[i], count*slot/int64(deadline.Seconds()))
-		if count <= 3 { // too slow for a test read
-			slow = append(slow, holders[i])
-		}
 	}
 	time.Sleep(2 * s.Deadline.Grace())
 	rig.Stop(holders[2:]...)
 	time.Sleep(deadline)
-	if !isRebuilt(s, f, holders, slow...) {
+	if !isRebuilt(s, f, holders) {
 		return errors.New("the file is not whole after a deadline")
 	}
 	return nil
@@ -108,7 +104,7 @@ func loseAllButASlowSource(t *testing.T, later time.Duration) {
 		time.Sleep(later)
 		rig.Stop(holders[7:]...)
 		time.Sleep(deadline - later)
-		if !isRebuilt(s, f, holders, holders[0]) {
+		if !isRebuilt(s, f, holders) {
 			t.Error("the file is not whole after a deadline")
 		}
 	})
@@ -174,5 +170,26 @@ func TestAHostWhoseLinkNeedsOverAGraceForAShelfsProofsKeepsItsSeat(t *testing.T)
 		s.Must(s.KeepsSeat(f, holder, deadline))
 		limitLink(s, holder, 5_000)
 		knownbug.Shows(t, "B2591", s.KeepsSeat(f, holder, 5*deadline))
+	})
+}
+
+// A test read's time limit takes no account of the link of the host that makes it.
+func TestAQuickHostIsNotSuspectForTheSlownessOfThoseThatTestIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const slot, deadline = 3 << 19, 90 * time.Second
+		s := rig.StartSwarmOf(t, 6, 6, settings.Deadline(deadline), false)
+		f := s.Put(2 * slot)
+		holders := s.AwaitWhole(f)
+		for _, h := range holders[1:] {
+			limitLink(s, h, 3*slot/int64(deadline.Seconds()))
+		}
+		var wronged error
+		for began := time.Now(); wronged == nil && time.Since(began) < 40*deadline; time.Sleep(time.Second) {
+			report, err := s.Client.Stat(s.Context(), f.Cid)
+			if s.Must(err); report.Slots[0].State == "suspect" {
+				wronged = errors.New("the quick host's slot is suspect after " + time.Since(began).String())
+			}
+		}
+		knownbug.Shows(t, "B5721", wronged)
 	})
 }
