@@ -863,7 +863,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5534](b5534-a-dead-host-got-its-successors-proof.md) | `stat` could give a dead host its successor's last proof | fixed |
 | [B5560](b5560-a-search-that-timed-out-denied-a-name.md) | with no keeper, a search that only timed out said that no host had a version of the name | fixed |
 | [B5562](b5562-two-restores-mixed-their-versions.md) | two restores into one folder both exited 0, and left a mix of two versions | fixed |
-| [B5563](b5563-an-exclude-from-above-was-missed-by-another-spelling.md) | an `--exclude` that named a folder from above published it, if the source was spelled another way | **partly fixed** |
+| [B5563](b5563-an-exclude-from-above-was-missed-by-another-spelling.md) | `put` can publish a folder that `--exclude` names from above its source, if the pattern has a wildcard before a link | **partly fixed** |
 | [B5564](b5564-a-full-quota-kept-a-name-from-being-resumed.md) | after a lost catalog, an operator with a full quota could not resume its names | fixed |
 | [B5565](b5565-a-file-that-was-moved-aside-was-never-left-over.md) | a file that a restore had put at `PATH.~1~` was never left over | fixed |
 | [B5566](b5566-a-restore-printed-the-term-that-had-ended.md) | `get --json --list` printed the first term of a file that its list had under two | fixed |
@@ -881,5 +881,6 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5654](b5654-the-judge-excuses-too-much.md) | three of the drill's excuses are wider than they need be | **open** |
 | [B5700](b5700-false-dates-made-rclone-destroy-sound-data.md) | false dates made rclone delete or overwrite sound data | fixed |
 | [B5720](b5720-a-resting-keeper-left-work-with-a-broken-one.md) | a keeper that rests for being slow leaves half of the groups with a broken keeper | fixed |
+| [B5721](b5721-a-slow-prober-makes-a-quick-host-suspect.md) | a sound host's slots can be called suspect if the hosts that test it have very slow links | **open** |
 | [B5740](b5740-a-downtime-counted-twice.md) | a restart soon after the keepers' downtime added that time to a loss's age again | fixed |
 | [B5741](b5741-a-save-overwrote-a-later-mark.md) | a client that is paused while it saves a mark can overwrite another's later one, and so hide that the keepers have gone back to a backup | **partly fixed** |
