@@ -18,7 +18,7 @@ func TestAPatternFromAboveIsKnownHoweverTheSourceIsSpelled(t *testing.T) {
 	if err := os.MkdirAll(node, 0o777); err != nil {
 		t.Fatal(err)
 	} else if err := os.Symlink(node, link); err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	t.Chdir(node)
 	check(t, errors.Join(os.Mkdir("blocks", 0o777), os.Mkdir("config", 0o777), os.Symlink("blocks", "latest")))
