@@ -26,7 +26,7 @@ The mends that followed those reports were tried only by their authors, mostly w
 
 ## Tests that failed now and then
 The 1,147 tests on fake time that were new or expected to fail ran 60,648 times, and 17 times at the median. Then all 2,900 ran 172,260 times, though many slow ones ran only once.
-With one loaded run of CI and a chance failure, that found B5653's three tests, B5721, a hole in B2433's fix, and an expected failure that did not always show (B5204).
+With one loaded run of CI and a chance failure, that found three of B5653's tests, B5721, a hole in B2433's fix, and an expected failure that did not always show (B5204).
 The tests on the real clock ran three times whole at a525e4b3's code, on five busy cores, with no failure.
 
 ## Not tested

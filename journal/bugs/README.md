@@ -877,7 +877,7 @@ A *limit* lies outside the promises, or has an argument that no fix is possible.
 | [B5650](b5650-an-expected-failure-did-not-show.md) | CI failed because the expected failure of B490 did not show in one run | fixed |
 | [B5651](b5651-forgotten-rebuilds-stopped-repair.md) | early rebuilds that a keeper forgot kept their hosts from all repair for a deadline | fixed |
 | [B5652](b5652-a-new-client-stalled-on-old-hosts.md) | a client of 0.2.0 could not make a relayed store through hosts of 9bc13c75 | fixed |
-| [B5653](b5653-three-tests-failed-now-and-then.md) | three tests failed now and then | fixed |
+| [B5653](b5653-tests-that-failed-now-and-then.md) | four tests failed now and then | fixed |
 | [B5654](b5654-the-judge-excuses-too-much.md) | three of the drill's excuses are wider than they need be | **open** |
 | [B5700](b5700-false-dates-made-rclone-destroy-sound-data.md) | false dates made rclone delete or overwrite sound data | fixed |
 | [B5720](b5720-a-resting-keeper-left-work-with-a-broken-one.md) | a keeper that rests for being slow leaves half of the groups with a broken keeper | fixed |

@@ -58,7 +58,7 @@ func TestAFullBudgetOfCallsCostsASlowHostNoSeatOrPing(t *testing.T) {
 		} else if pingsCut.Load() > 0 {
 			t.Errorf("%d of its pings were ended", pingsCut.Load())
 		}
-		wantNobodyBlamed(s, f, holders)
+		wantNobodyBlamed(s, f, holders, holders[0])
 	})
 }
 
@@ -107,11 +107,20 @@ func TestAKeepersLagAfterARestartBlamesNoHost(t *testing.T) {
 }
 
 // wantNobodyBlamed fails if a file has other holders than before, or any of them has an offence.
-func wantNobodyBlamed(s *rig.Swarm, f rig.File, holders []*rig.Node) {
+// A host that is too slow for other hosts' test reads is disputed after six, so its slot may be suspect (B5653).
+func wantNobodyBlamed(s *rig.Swarm, f rig.File, holders []*rig.Node, slow ...*rig.Node) {
 	s.Helper()
-	if !slices.Equal(s.AwaitWhole(f), holders) {
-		s.Error("an honest host has lost its seat")
-	}
+	s.Await("each holder to have its slot", func() bool {
+		report, err := s.Client.Stat(s.Context(), f.Cid)
+		for i, slot := range report.Slots {
+			if slot.Host != holders[i].Self.ID() {
+				s.Fatal("an honest host has lost its seat")
+			} else if slot.State != "held" && !(slot.State == "suspect" && slices.Contains(slow, holders[i]) && s.AnyStatus().HostsDisputed > 0) {
+				return false
+			}
+		}
+		return err == nil && len(report.Slots) == len(holders)
+	})
 	caller := rpctest.Client(s.T, s.Operator)
 	defer caller.Close()
 	for _, h := range holders {

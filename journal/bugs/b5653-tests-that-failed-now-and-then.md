@@ -1,4 +1,4 @@
-# B5653: three tests failed now and then
+# B5653: four tests failed now and then
 
 Status: fixed.
 
@@ -18,3 +18,8 @@ A test read's time limit goes by the link of the host that is read, and not by t
 ## A third, on real processes
 `TestAnObjectThatHasEndedIsAbsent` failed once under the race detector, on busy cores. It took objects to end in the order of their stores, and an earlier one was still listed a second after a later one had ended.
 An object ends with its group, and three keepers open groups at different times. That cause is inferred. The test now waits for each object's HEAD, within the same limit, before it demands that listings agree.
+
+## A fourth, with the first one's cause
+`TestAFullBudgetOfCallsCostsASlowHostNoSeatOrPing` failed once in CI, under the race detector. Its slow host fails every test read, and now and then six fall within the test's one deadline, so that its slot is suspect.
+With two deadlines the old test failed five runs of five, and the new one passed five. That allows only the slow host's slot to be suspect, while `status` counts a disputed host. It still demands that every holder keeps its seat, with no offence.
+Other tests that keep a host slow for long and then wait for `whole` may fail in the same way. They have not been searched for.
